@@ -52,6 +52,8 @@ pub(crate) struct Chain {
     max_unvoted_blocks: usize,
     /// A quorum has committed a block that conflicts with `committed`.
     pub has_conflict: bool,
+    /// Without it, or before it, only a handover commits: a restart may have abandoned the block.
+    pub min_commit_id: Option<RestartId>,
 }
 
 impl Chain {
@@ -64,6 +66,7 @@ impl Chain {
             blocks: BTreeMap::new(),
             max_unvoted_blocks,
             has_conflict: false,
+            min_commit_id: Some(RestartId::default()),
         }
     }
 
@@ -234,7 +237,11 @@ impl Chain {
         {
             self.commit_target = Some(commit);
         }
-        let Some(target) = self.commit_target else {
+        let may_commit = |QuorumCertificate { data, .. }: &QuorumCertificate| {
+            let id = data.get_restart_id(self.committed.epoch);
+            data.is_handover() || self.min_commit_id.is_some_and(|min_id| id >= min_id)
+        };
+        let Some(target) = self.commit_target.filter(may_commit) else {
             return Vec::new();
         };
         let ancestry = match self.trace_ancestry(target.data.parent_hash) {

@@ -11,8 +11,6 @@ use vidalia_types::{Height, View, limits::MAX_OPERATORS};
 pub struct Progress {
     pub view: View,
     pub committed_height: Height,
-    /// The restart number of the last committed block. That of `view` can be of a superseded document.
-    pub restart_number: u16,
     pub is_voting: bool,
     /// For each lane in committee order, the sequence up to which the sender holds every batch.
     #[borsh(serialize_with = "write_numbers", deserialize_with = "read_numbers")]

@@ -9,7 +9,7 @@ use vidalia_types::{
     Block, BlockHash, ChainPosition, Exclusions, Height, Period, RestartDocument, RestartId, Round,
 };
 
-use crate::{Restriction, SignedBlock, witness::Confirmation};
+use crate::{Restriction, SignedBlock, ancestry::Ancestry, witness::Confirmation};
 
 /// The last restart document that an operator has endorsed or applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -32,8 +32,8 @@ impl From<&RestartDocument> for EndorsedRestart {
 enum Contradiction {
     #[default]
     None,
-    /// The operator is halted, but still fetches committed descendants of its blocks, because a
-    /// restart among them may declare the other chain lost.
+    /// An earlier process has recorded a conflict. The operator is halted, but still fetches committed
+    /// descendants of its blocks, because the quorum may return to them.
     SuspectedFork,
     /// The chain has another block at the signed height, or a quorum has committed a conflicting one.
     Conflict,
@@ -77,6 +77,7 @@ pub struct ChainGuard {
     pub(crate) endorsed: Option<EndorsedRestart>,
     pub(crate) chain: LoadedChain,
     pub(crate) confirmation: Confirmation,
+    pub(crate) ancestry: Ancestry,
 }
 
 /// Inputs.
@@ -87,6 +88,7 @@ impl ChainGuard {
             endorsed,
             chain: LoadedChain::default(),
             confirmation: Confirmation::default(),
+            ancestry: Ancestry::default(),
         }
     }
 
@@ -94,6 +96,7 @@ impl ChainGuard {
     /// because a quorum signed both, unless an earlier restart has declared the snapshot lost.
     pub fn load_state(&mut self, position: &ChainPosition, exclusions: &Exclusions) {
         self.chain = LoadedChain::default();
+        self.ancestry.record_snapshot(get_restart_id(position));
         if position.height >= self.durable.height {
             self.chain.relation = SignedBlockRelation::Reached;
             if get_restart_id(position) < self.durable.get_restart_id() {
@@ -118,6 +121,7 @@ impl ChainGuard {
     pub fn handle_execution(&mut self, position: &ChainPosition, exclusions: &Exclusions) {
         (self.chain.executed_height, self.chain.executed_round) = (position.height, position.round);
         self.check_final_block(get_restart_id(position), position.height);
+        self.ancestry.record_restart(get_restart_id(position));
         self.chain.exclusion_height = exclusions.0.last().map_or(Height(0), |last| last.height);
         self.check_exclusions(get_restart_id(position), exclusions);
     }
@@ -151,12 +155,14 @@ impl ChainGuard {
             self.chain.latest = SignedBlock::new(block, hash);
         }
         self.chain.restart_id = block.get_restart_id();
+        (self.ancestry).record_committed_block(block.get_restart_id(), hash);
     }
 
     /// Records that consensus starts at `position`, after the replay or after a final block.
     pub fn handle_epoch_start(&mut self, position: &ChainPosition) {
         let chain = &mut self.chain;
         chain.restart_id = get_restart_id(position);
+        (self.ancestry).record_committed_block(chain.restart_id, position.block_hash);
         // A final block that has just committed keeps its own epoch, because it may not be durable.
         // An uncertified block is stored only through a committed descendant.
         if chain.latest.height == Height(0) && chain.uncertified_height != Some(position.height) {

@@ -10,12 +10,14 @@
     clippy::unwrap_used
 )]
 
+mod ancestry;
 mod chain_guard;
 mod handover;
 mod serving_state;
 mod signed_block;
 mod witness;
 
+pub use ancestry::{ChainReport, RestartBound};
 pub use chain_guard::{ChainGuard, EndorsedRestart};
 pub use serving_state::{
     Capability, Restriction, ServingConditions, ServingState, is_block_recent,

@@ -82,6 +82,15 @@ impl Executor {
         self.is_creating_view
     }
 
+    /// Continues the replay from `log`, and returns true, unless a block awaits execution.
+    pub fn try_resume_replay(&mut self, log: LogReader, registry_id: RegistryId) -> bool {
+        let is_idle = self.ledger.is_some() && self.queue.is_empty();
+        if is_idle {
+            self.replay = Some((log, registry_id));
+        }
+        is_idle
+    }
+
     pub fn enqueue_block(&mut self, block: CompleteBlock) {
         self.queue.push_back(block);
     }
@@ -209,7 +218,10 @@ fn replay_blocks(
                 .map(Event::Sealed),
         );
         events.push(execute_block(&mut ledger, &block)?);
-        if matches!(events.last(), Some(Event::InvalidFinalBlock(_))) {
+        // The guard sees each restart in the position after a job.
+        if block.block.round.is_restart()
+            || matches!(events.last(), Some(Event::InvalidFinalBlock(_)))
+        {
             break;
         }
     }

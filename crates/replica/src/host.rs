@@ -5,22 +5,20 @@ use std::sync::Arc;
 use rand::RngExt;
 use rand_chacha::ChaCha12Rng;
 use vidalia_ceremony::{Ceremony, CeremonyStatus};
-use vidalia_consensus::{Body, LocalOperator};
+use vidalia_consensus::LocalOperator;
 use vidalia_governance::Governance;
 use vidalia_guard::ChainGuard;
-use vidalia_ledger::LedgerContext;
-use vidalia_peers::RateLimiter;
+use vidalia_ledger::{LedgerContext, LedgerReader};
 use vidalia_storage::SignatureWriter;
-use vidalia_sync::SyncClient;
+use vidalia_sync::{AncestryProbe, ProbeAction, ProbeMessage, SyncClient};
 use vidalia_types::{
-    BlsPublicKey, Committee, Epoch, Exclusions, Height, Job, Now, OperatorId, OperatorIdentity,
-    Recipient, RestartDocument, RestartId, Round,
+    BlsPublicKey, Committee, Epoch, Height, Job, Now, OperatorId, OperatorIdentity, Recipient,
+    Round,
 };
 
 use crate::{
-    Action, Completion, CompletionKind, Frontend, HaltMessage, Message, PeerDirectory, Settings,
+    Action, Completion, CompletionKind, Frontend, Message, PeerDirectory, Settings,
     finished_handover::FinishedHandover,
-    halts::HaltProofs,
     known_committee::{CommitteeFile, KnownEpoch},
     log_writer::LogWriter,
     peer_server::PeerServer,
@@ -35,22 +33,17 @@ pub(crate) struct Host {
     pub settings: Settings,
     pub frontend: Frontend,
     pub guard: ChainGuard,
+    pub probe: AncestryProbe,
     pub log: LogWriter,
     pub block_signatures: SignatureWriter,
     pub ceremony: Ceremony,
     pub committee_file: CommitteeFile,
-    pub exclusion_file: ValueFile<Exclusions>,
     pub handover_file: ValueFile<FinishedHandover>,
-    pub halt_file: ValueFile<HaltProofs>,
     pub conflict_file: ValueFile<RecordedConflict>,
-    /// Limits the requests of each peer for a proof from `halt_file`.
-    pub halt_requests: RateLimiter<OperatorId>,
     pub signed_block_file: SignedBlockFile,
     pub start_monotonic_ms: u64,
     /// The result of `Consensus::get_newcomer_fence`, which outlasts a rebuild of the state.
     pub newcomer_fence: Option<(Epoch, Round)>,
-    /// The last document that this operator has endorsed or applied.
-    pub restart_record: Option<RestartDocument>,
     pub rng: ChaCha12Rng,
     pub actions: Vec<Action>,
     /// The operators with which the driver communicates.
@@ -72,44 +65,12 @@ impl Host {
             .or(known.map(|known| known.group_key))
     }
 
-    /// Stores `exclusions`, those of the executed state at `height` in consensus epoch `id`, unless a
-    /// later state has had more. A state that has passed an exclusion by another restart supersedes it.
-    pub fn record_exclusions(&mut self, exclusions: &Exclusions, height: Height, id: RestartId) {
-        let follows_last_restart =
-            id.number > 0 && id >= self.signed_block_file.get_block().get_restart_id();
-        let stored = &self.exclusion_file.get_value().0;
-        if stored.strip_prefix(&exclusions.0[..]).is_none_or(|later| {
-            follows_last_restart
-                && later
-                    .first()
-                    .is_some_and(|exclusion| exclusion.height <= height)
-        }) {
-            self.exclusion_file.edit_value().clone_from(exclusions);
-        }
-    }
-
-    /// Returns the exclusions of the latest state that this operator had, and that of an applied document.
-    pub fn collect_exclusions(&self) -> Exclusions {
-        let mut exclusions = self.exclusion_file.get_value().clone();
-        let signed_id = self.signed_block_file.get_block().get_restart_id();
-        let applied = self
-            .restart_record
-            .as_ref()
-            .filter(|document| document.get_id() == signed_id);
-        exclusions
-            .0
-            .extend(applied.and_then(|document| document.build_block().find_exclusion()));
-        exclusions
-    }
-
     /// Returns the status of the ceremony, with a failed write of any file beside the key share.
     pub fn get_ceremony_status(&self) -> CeremonyStatus {
         let mut status = self.ceremony.get_status();
         let retries = [
             &self.signed_block_file.retry,
             &self.committee_file.retry,
-            &self.exclusion_file.retry,
-            &self.halt_file.retry,
             &self.handover_file.retry,
         ];
         let error = retries.into_iter().find_map(|retry| retry.get_error());
@@ -142,18 +103,6 @@ impl Host {
         self.send_message(Recipient::Operator(peer), Message::CatchUp(message));
     }
 
-    /// Makes the progress in `message` name the view of the endorsed document, so that no peer counts
-    /// this operator as a supporter of an earlier one.
-    pub fn report_endorsed_view(&self, message: &mut vidalia_consensus::Message) {
-        if let (Body::Progress(progress), Some(document)) =
-            (&mut message.body, &self.restart_record)
-            && document.epoch == message.epoch
-            && document.get_id() > RestartId::from_view(message.epoch, progress.view)
-        {
-            progress.view = document.build_block().round.view;
-        }
-    }
-
     pub fn run_job<T: 'static>(
         &mut self,
         job: Job<T>,
@@ -171,15 +120,33 @@ impl Host {
         }
     }
 
-    /// Sends `peer` the last halt below `height`, if there is one.
-    pub fn serve_halt_proof(&mut self, now: Now, peer: OperatorId, height: Height) {
-        if self.halt_requests.try_take(now.monotonic_ms, peer, 1)
-            && let Some(proof) =
-                (self.halt_file.get_value()).find_proof(height, &self.collect_exclusions())
-        {
-            let message = Message::Halt(HaltMessage::Proof(Box::new(*proof)));
-            self.send_message(Recipient::Operator(peer), message);
+    pub fn handle_probe_message(&mut self, now: Now, from: OperatorId, message: ProbeMessage) {
+        let action = (self.probe).handle_message(&mut self.guard, now.monotonic_ms, from, message);
+        let reply = match action {
+            Some(ProbeAction::Reply(reply)) => Some(reply),
+            Some(ProbeAction::ProveCommittee) => (self.frontend)
+                .read_proof(None, LedgerReader::prove_committee)
+                .ok()
+                .map(|proof| ProbeMessage::Committee(proof.into())),
+            Some(ProbeAction::AddPeers(peers)) => return self.add_peers(peers),
+            None => None,
+        };
+        if let Some(reply) = reply {
+            self.send_message(Recipient::Operator(from), Message::Ancestry(reply));
         }
+    }
+
+    pub fn poll_probe(&mut self, now: Now) {
+        let (guard, peers) = (&mut self.guard, &self.peers.current);
+        for (peer, request) in self.probe.poll_requests(guard, now.monotonic_ms, peers) {
+            self.send_message(Recipient::Operator(peer), Message::Ancestry(request));
+        }
+    }
+
+    /// Stores that another chain contradicts the own one, which ends at `height`.
+    pub fn store_conflict(&mut self, height: Height) {
+        let id = self.guard.get_restart_id();
+        self.conflict_file.edit_value().0 = Some((id.epoch, id.number, height));
     }
 
     /// Returns a client for a snapshot from `min_height` on, which asks all current peers.
@@ -195,13 +162,9 @@ impl Host {
             min_height.max(self.frontend.get_log().get_diverged_end()),
             self.rng.random(),
         ));
-        if let Some(governance) = self.frontend.get_governance() {
-            client.set_committee(governance.get_committee(), governance.get_group_key());
-        }
-        let known = self.committee_file.get_content();
-        if let Some(epoch) = known.and_then(|known| known.epoch.as_ref()) {
-            client.set_committee(&epoch.committee, None);
-        }
+        let governance = self.frontend.get_governance();
+        let group_key = governance.and_then(|governance| governance.get_group_key());
+        client.set_committee(self.probe.get_committee(), group_key);
         client
     }
 
@@ -214,6 +177,17 @@ impl Host {
             former: known.map_or(Vec::new(), |known| known.former_peers.clone()),
             history_source: None,
         };
+        let (founders, group_key) = (
+            Committee {
+                epoch: Epoch(0),
+                members: self.context.genesis.operators.clone(),
+            },
+            self.get_trusted_group_key(),
+        );
+        let epoch = known.and_then(|known| known.epoch.as_ref());
+        let committee = epoch.map_or(&founders, |epoch| &epoch.committee);
+        self.guard.record_entered_epoch(committee.epoch);
+        (self.probe).set_committee(&mut self.guard, committee, group_key);
         let peers = known.map_or(&self.context.genesis.operators, |known| &known.peers);
         let is_retired = |operator| directory.former.iter().any(|peer| peer.id == operator);
         self.set_peers(directory.merge_peers(peers.clone(), is_retired));
@@ -229,7 +203,9 @@ impl Host {
 
     /// Connects to the operators of `governance`, and makes those that have left former peers.
     pub fn update_peers(&mut self, governance: &Governance) {
-        if let Some(group_key) = governance.get_group_key() {
+        let (committee, group_key) = (governance.get_committee(), governance.get_group_key());
+        (self.probe).set_committee(&mut self.guard, committee, group_key);
+        if let Some(group_key) = group_key {
             (self.server.sync).set_group_key(self.local.scheme.clone(), &group_key);
         }
         let known = self.committee_file.get_content();

@@ -75,8 +75,6 @@ pub(crate) enum CompletionKind {
     CommitteeWritten(StorageResult<()>),
     UnreplayedBlockRead(Option<Height>),
     ConflictWritten(StorageResult<()>),
-    HaltsWritten(StorageResult<()>),
-    ExclusionsWritten(StorageResult<()>),
     HandoverWritten(StorageResult<()>),
     SyncClient(vidalia_sync::Completion),
     Running(RunningCompletion),
@@ -127,12 +125,6 @@ pub enum FatalError {
     Ledger(#[from] LedgerError),
     #[error(transparent)]
     Ceremony(#[from] CeremonyError),
-    #[error(
-        "the state of this newcomer is not of the members' chain; the next start discards it and fetches another"
-    )]
-    StateDiscarded,
-    #[error("the archived block at height {0} is readable again; the next start replays it")]
-    ReplayIncomplete(Height),
 }
 
 /// An operator as its driver sees it.

@@ -11,16 +11,13 @@
 )]
 
 mod admission;
-mod discarded_data;
 mod executor;
 mod finished_handover;
 mod frontend;
-mod halts;
 mod host;
 mod interface;
 mod known_committee;
 mod log_writer;
-mod lost_states;
 mod message;
 mod old_statements;
 mod peer_directory;
@@ -40,7 +37,6 @@ mod write_retry;
 
 pub use admission::{Refusal, Submission};
 pub use frontend::{AcknowledgmentLookup, ExecutionTime, Frontend, ReadError};
-pub use halts::{HaltMessage, HaltProof};
 pub use interface::*;
 pub use known_committee::{KnownPeers, read_known_peers};
 pub use log_writer::initialize_log;
@@ -54,6 +50,8 @@ pub use running::confirmation::{WitnessReply, WitnessRequest};
 pub use signed_block::SignedBlockFile;
 pub use status::{Phase, Status};
 pub use versions::{ProtocolStatus, VersionReport, VersionSupport};
-pub use vidalia_guard::{Capability, Restriction, ServingState, SignedBlock, WitnessAnswer};
+pub use vidalia_guard::{
+    Capability, ChainReport, Restriction, ServingState, SignedBlock, WitnessAnswer,
+};
 pub use vidalia_sync::SIGNED_STATE_PREFIX;
 pub use witness::{WitnessRecord, WitnessStore, accept_secrets};

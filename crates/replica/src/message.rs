@@ -1,10 +1,10 @@
 //! The messages between replicas.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vidalia_sync::catch_up;
+use vidalia_sync::{ProbeMessage, catch_up};
 use vidalia_types::Channel;
 
-use crate::{HaltMessage, TimeMessage, VersionReport, WitnessReply, WitnessRequest};
+use crate::{TimeMessage, VersionReport, WitnessReply, WitnessRequest};
 
 /// A message between operators.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -19,7 +19,7 @@ pub enum Message {
     Time(TimeMessage),
     WitnessRequest(WitnessRequest),
     WitnessReply(Box<WitnessReply>),
-    Halt(HaltMessage),
+    Ancestry(ProbeMessage),
 }
 
 impl Message {
@@ -34,7 +34,8 @@ impl Message {
             | Self::WitnessReply(_)
             | Self::Time(_) => Channel::Control,
             Self::CatchUp(message) => message.get_channel(),
-            Self::Sync(_) | Self::Halt(_) => Channel::Bulk,
+            Self::Ancestry(message) => message.get_channel(),
+            Self::Sync(_) => Channel::Bulk,
         }
     }
 

@@ -50,6 +50,8 @@ impl Request {
                 Item::History { start, end } | Item::ExecutionHashes { start, end } => {
                     log.has_archived_height(start..end)
                 }
+                Item::StateClaim(height) => log.is_height_archived(height),
+                Item::RecordProof { height, last } => log.has_archived_height(height..last),
                 Item::RetainedHeights(end) => log.has_archived_height(Default::default()..end),
                 Item::Checkpoints { start, end } => log.has_archived_period(start..end),
                 _ => false,
@@ -288,6 +290,7 @@ mod tests {
         Request::CatchUp(catch_up::Request::Blocks {
             first: Height(height),
             last: None,
+            min_id: Default::default(),
         })
     }
 

@@ -12,10 +12,8 @@ use crate::value_file::StoredValue;
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct RecordedConflict(pub Option<(Epoch, u16, Height)>);
 
-pub(crate) const FILE_NAME: &str = "conflicting-chain";
-
 impl StoredValue for RecordedConflict {
-    const FILE_NAME: &'static str = FILE_NAME;
+    const FILE_NAME: &'static str = "conflicting-chain";
     const FORMAT_VERSION: u32 = 1;
     const QUEUE: Queue = Queue::Log;
 }

@@ -12,7 +12,8 @@ const READ_INTERVAL_MS: u64 = 5_000;
 
 #[derive(Default)]
 pub(crate) struct ReplayRetry {
-    next_read_ms: Option<u64>,
+    /// The height that the operator lacks, and the time of its next read.
+    next_read: (Height, u64),
     pub is_reading: bool,
 }
 
@@ -25,10 +26,12 @@ impl ReplayRetry {
         registry_id: RegistryId,
         height: Height,
     ) -> Option<Job<Option<Height>>> {
-        if self.is_reading || now_ms < *self.next_read_ms.get_or_insert(now_ms + READ_INTERVAL_MS) {
+        let (last_height, due_ms) = self.next_read;
+        if self.is_reading || (height == last_height && now_ms < due_ms) {
             return None;
         }
-        (self.next_read_ms, self.is_reading) = (None, log.is_height_archived(height));
+        self.next_read = (height, now_ms + READ_INTERVAL_MS);
+        self.is_reading = height == last_height && log.is_height_archived(height);
         self.is_reading.then(|| {
             Job::new(Queue::Archive, "read_unreplayed_block", move || {
                 matches!(read_complete_block(&log, &registry_id, height), Ok(Some(_)))

@@ -9,19 +9,16 @@ use vidalia_consensus::{Body, LocalOperator};
 use vidalia_devnet_state::write_test_state;
 use vidalia_guard::{ChainGuard, ServingConditions};
 use vidalia_ledger::{Ledger, LedgerContext, LedgerError, LedgerResult, write_genesis_state};
-use vidalia_peers::RateLimiter;
 use vidalia_storage::{BlockLog, LogReader, Recovered, SignatureWriter};
-use vidalia_sync::{SyncClient, SyncServer, catch_up};
+use vidalia_sync::{AncestryProbe, SyncClient, SyncServer, catch_up};
 use vidalia_types::{Height, Job, Now, OperatorId, Queue, Recipient};
 
 use crate::{
-    Action, CompletionKind, Core, Environment, FatalError, Frontend, HaltMessage, Input, Message,
-    PeerDirectory, Restriction, Status,
-    discarded_data::{mark_data_discarded, remove_discarded_data},
+    Action, CompletionKind, Core, Environment, FatalError, Frontend, Input, Message, PeerDirectory,
+    Restriction, Status,
     host::Host,
     known_committee::CommitteeFile,
     log_writer::LogWriter,
-    lost_states::remove_lost_states,
     peer_server::{PeerServer, Request},
     protocol_clock::{ProtocolClock, TimeMessage},
     replay_retry::ReplayRetry,
@@ -36,8 +33,6 @@ const STATUS_INTERVAL_MS: u64 = 100;
 const WITNESS_READ_INTERVAL_MS: u64 = 200;
 /// The ceremony's status takes time quadratic in the committee size, so it is refreshed less often.
 const CEREMONY_STATUS_INTERVAL_MS: u64 = 500;
-/// An honest peer sends about one.
-const HALT_REQUESTS_PER_SECOND: u64 = 4;
 
 enum State {
     /// A job loads a snapshot.
@@ -139,15 +134,9 @@ impl Replica {
         }
     }
 
-    fn find_unreplayed_height(&self) -> Option<Height> {
-        match &self.state {
-            State::Running(running) => running.find_unreplayed_height(),
-            _ => None,
-        }
-    }
-
     fn poll_replay_retry(&mut self, now: Now) {
-        if let Some(height) = self.find_unreplayed_height()
+        if let State::Running(running) = &self.state
+            && let Some(height) = running.find_unreplayed_height()
             && let Some(job) = self.replay_retry.try_start_read(
                 now.monotonic_ms,
                 self.host.frontend.get_log(),
@@ -224,12 +213,13 @@ impl Replica {
             download.client.install_snapshot();
             self.run_sync_client(download.client);
         } else {
-            self.start_syncing(now);
+            let mut client = self.host.create_sync_client(now, Height(0));
+            client.require_ancestor(running.required_ancestor);
+            self.run_sync_client(client);
         }
     }
 
-    fn handle_message(&mut self, now: Now, from: OperatorId, mut message: Message) {
-        remove_lost_states(&mut message, || self.host.collect_exclusions());
+    fn handle_message(&mut self, now: Now, from: OperatorId, message: Message) {
         let is_former = self.host.peers.is_former(from);
         match (message, &mut self.state, &mut self.host.sync_client) {
             (Message::CatchUp(catch_up::Message::Request(request)), ..) => self
@@ -241,9 +231,7 @@ impl Replica {
                     .server
                     .push_request(from, is_former, Request::Sync(message))
             }
-            (Message::Halt(HaltMessage::Request(height)), ..) => {
-                self.host.serve_halt_proof(now, from, height)
-            }
+            (Message::Ancestry(message), ..) => self.host.handle_probe_message(now, from, message),
             (Message::Sync(message), State::Running(running), _) if is_former => {
                 running.handle_former_sync_message(now, from, message)
             }
@@ -315,23 +303,17 @@ impl Replica {
             (CompletionKind::CommitteeWritten(result), _) => {
                 (self.host.committee_file).finish_write(now.monotonic_ms, result)
             }
-            (CompletionKind::ExclusionsWritten(result), _) => {
-                (self.host.exclusion_file).finish_write(now.monotonic_ms, result)
-            }
             (CompletionKind::HandoverWritten(result), _) => {
                 (self.host.handover_file).finish_write(now.monotonic_ms, result)
             }
-            (CompletionKind::UnreplayedBlockRead(height), _) => {
+            (CompletionKind::UnreplayedBlockRead(height), state) => {
                 self.replay_retry.is_reading = false;
-                if let Some(height) = height.filter(|_| height == self.find_unreplayed_height()) {
-                    return Err(FatalError::ReplayIncomplete(height));
+                if let (Some(height), State::Running(running)) = (height, state) {
+                    running.try_resume_replay(&self.host, height);
                 }
             }
             (CompletionKind::ConflictWritten(result), _) => {
                 (self.host.conflict_file).finish_write(now.monotonic_ms, result)
-            }
-            (CompletionKind::HaltsWritten(result), _) => {
-                self.host.halt_file.finish_write(now.monotonic_ms, result)
             }
             (CompletionKind::SignaturesWritten(result), _) => {
                 (self.host.block_signatures).finish_write(now.monotonic_ms, result)
@@ -352,6 +334,24 @@ impl Replica {
             }
         }
         Ok(())
+    }
+
+    fn poll_sync_client(&mut self, now: Now) {
+        let host = &mut self.host;
+        let Some(client) = &mut host.sync_client else {
+            return;
+        };
+        if client.has_conflict() {
+            host.sync_client = None;
+            host.store_conflict(host.frontend.get_log().get_last_height());
+            // The state stays, so that rebuild has not taken place.
+            self.rebuild_count -= 1;
+            return self.start_loading(0);
+        }
+        host.probe.update_client(&mut host.guard, client);
+        let actions = client.poll_actions(now);
+        self.apply_sync_actions(actions);
+        self.try_start_genesis_replay(now);
     }
 
     fn apply_sync_actions(&mut self, actions: Vec<vidalia_sync::Action>) {
@@ -433,7 +433,6 @@ fn open_host(
     let restart_record = record.restart_document.clone();
     let source = entropy.split_source();
     let ceremony = Ceremony::open(genesis.clone(), operator, secrets.clone(), source)?;
-    remove_discarded_data(&data, &bulk, committee_file.get_content().is_some())?;
     let (log, recovered) = BlockLog::open(data.clone(), bulk.clone(), registry_id)?;
     let context = LedgerContext {
         genesis: genesis.clone(),
@@ -454,7 +453,7 @@ fn open_host(
             id: operator,
             limits: settings.limits.chain,
             parameters: genesis.parameters,
-            scheme,
+            scheme: scheme.clone(),
             identity_key: keys.identity_key,
             vote_key: keys.vote_key,
         }),
@@ -462,6 +461,7 @@ fn open_host(
         log: LogWriter::open(log, &recovered, witness)?,
         block_signatures: SignatureWriter::open(&*context.data, context.bulk.clone())?,
         rng: ChaCha12Rng::from_seed(entropy.draw_seed()),
+        probe: AncestryProbe::new(operator, scheme, entropy.draw_seed()),
         actions: Vec::new(),
         peers: PeerDirectory::default(),
         sync_client: None,
@@ -471,15 +471,11 @@ fn open_host(
         settings,
         ceremony,
         committee_file,
-        exclusion_file: ValueFile::open_file(secrets.clone(), registry_id)?,
         handover_file: ValueFile::open_file(secrets.clone(), registry_id)?,
-        halt_file: ValueFile::open_file(secrets, registry_id)?,
-        halt_requests: RateLimiter::new(HALT_REQUESTS_PER_SECOND, HALT_REQUESTS_PER_SECOND),
         guard: ChainGuard::new(signed_block_file.get_block(), endorsed),
         signed_block_file,
         start_monotonic_ms: now.monotonic_ms,
         newcomer_fence: None,
-        restart_record,
     };
     Ok((host, recovered, record))
 }
@@ -506,6 +502,7 @@ fn load_ledger(
 impl Core for Replica {
     fn handle_input(&mut self, reading: Now, input: Input) -> Result<(), FatalError> {
         let now = self.clock.get_origin().correct_reading(reading);
+        (self.host.probe).expire_reports(&mut self.host.guard, now.monotonic_ms);
         match (input, &mut self.state) {
             (Input::AdoptWallClock, _) => {
                 self.clock.adopt_wall_clock(reading);
@@ -542,19 +539,14 @@ impl Core for Replica {
         }
         let now = self.clock.get_origin().correct_reading(reading);
         self.deadline_ms = now.monotonic_ms + POLL_INTERVAL_MS;
-        if matches!(&self.state, State::Running(running) if running.should_discard_data(&self.host))
-        {
-            mark_data_discarded(&*self.host.context.data, &self.host.log.safety)?;
-            return Err(FatalError::StateDiscarded);
+        (self.host.probe).expire_reports(&mut self.host.guard, now.monotonic_ms);
+        if !matches!(&self.state, State::Running(running) if running.is_retired(&self.host)) {
+            self.host.poll_probe(now);
         }
         self.poll_witness(now);
         self.try_start_rebuild(now);
         self.poll_replay_retry(now);
-        if let Some(client) = &mut self.host.sync_client {
-            let actions = client.poll_actions(now);
-            self.apply_sync_actions(actions);
-            self.try_start_genesis_replay(now);
-        }
+        self.poll_sync_client(now);
         if let State::Running(running) = &mut self.state {
             self.deadline_ms = running
                 .poll_components(&mut self.host, now)
@@ -578,17 +570,11 @@ impl Core for Replica {
         if let Some(job) = self.host.block_signatures.try_start_write(now.monotonic_ms) {
             self.host.run_job(job, CompletionKind::SignaturesWritten);
         }
-        if let Some(job) = self.host.exclusion_file.try_start_write(now.monotonic_ms) {
-            self.host.run_job(job, CompletionKind::ExclusionsWritten);
-        }
         if let Some(job) = self.host.handover_file.try_start_write(now.monotonic_ms) {
             self.host.run_job(job, CompletionKind::HandoverWritten);
         }
         if let Some(job) = self.host.conflict_file.try_start_write(now.monotonic_ms) {
             self.host.run_job(job, CompletionKind::ConflictWritten);
-        }
-        if let Some(job) = self.host.halt_file.try_start_write(now.monotonic_ms) {
-            self.host.run_job(job, CompletionKind::HaltsWritten);
         }
         if now.monotonic_ms >= self.next_status_ms {
             self.publish_status(now);

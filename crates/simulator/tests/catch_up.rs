@@ -387,14 +387,16 @@ fn forge_next_block(cluster: &Cluster, is_final: bool) -> [Message; 2] {
     )
 }
 
-/// Starts `VICTIM`, which for one second receives only `messages` from `sender`.
+/// Starts `VICTIM`, which for one second receives only answers to its probe, and `messages` from `sender`.
 fn start_victim(
     cluster: &mut Cluster,
     sender: OperatorId,
     messages: &[Message],
 ) -> Result<(), Violation> {
     cluster.start_operator(VICTIM)?;
-    cluster.set_filter(|envelope| drop_if(envelope.to == VICTIM));
+    cluster.set_filter(|envelope| {
+        drop_if(envelope.to == VICTIM && !matches!(envelope.message, Message::Ancestry(_)))
+    });
     for message in messages.iter().cycle().take(10) {
         cluster.inject_message(sender, Recipient::Operator(VICTIM), message)?;
         cluster.run_for(100)?;
@@ -467,7 +469,7 @@ fn catch_up_by_blocks_after_a_snapshot_that_is_outdated_at_its_arrival() -> Resu
 /// Returns the bytes of blocks and snapshots that an operator fetches after an outage of 60 s.
 fn measure_recovery_bytes(are_snapshots_offered: bool) -> Result<usize, Violation> {
     let scenario = Scenario {
-        load_ms: 0,
+        load_ms: 1_000,
         ..Scenario::new(0, Setup::new(4))
     };
     let mut cluster = Cluster::open_with(&scenario, |genesis| {

@@ -11,7 +11,6 @@ fn list_consensus_bodies(lane: OperatorId, first: u64, second: u64) -> Vec<Body>
     let build_progress = |length| Progress {
         view: View(second),
         committed_height: Height(first),
-        restart_number: second as u16,
         is_voting: true,
         held_sequences: vec![second; length],
         sent_ms: second as u16,
@@ -44,6 +43,7 @@ fn list_consensus_bodies(lane: OperatorId, first: u64, second: u64) -> Vec<Body>
 
 fn list_other_messages(epoch: Epoch, first: u64, second: u64) -> Vec<Message> {
     let (start, end) = (Height(first), Height(second));
+    let min_id = vidalia_types::RestartId::from_epoch_end(Epoch(second as u32));
     let subjects = [Subject::Height(start), Subject::Period(Period(second))];
     let signature_requests = subjects.map(|subject| SignatureRequest {
         epoch,
@@ -58,13 +58,16 @@ fn list_other_messages(epoch: Epoch, first: u64, second: u64) -> Vec<Message> {
             Item::HistoryStart(end),
             Item::RetainedHeights(end),
             Item::SignedState(end),
+            Item::StateClaim(end),
+            Item::HistoryEnd(end),
+            Item::RecordProof { height: start, last: end },
             Item::RetainedPeriods(Period(second)),
             Item::Terms { start: first, end: second },
             Item::Checkpoints { start: Period(first), end: Period(second) },
         ],
         [
-            catch_up::Request::Blocks { first: start, last: None },
-            catch_up::Request::Blocks { first: start, last: Some(end) },
+            catch_up::Request::Blocks { first: start, last: None, min_id },
+            catch_up::Request::Blocks { first: start, last: Some(end), min_id },
             catch_up::Request::Batches { height: start, indices: vec![0, 0, u16::MAX] },
         ],
         [

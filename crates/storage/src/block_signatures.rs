@@ -43,7 +43,6 @@ fn encode_slot(signed: &SignedDigest) -> Vec<u8> {
     bytes.split_off(bytes.len() - SLOT_BYTES)
 }
 
-
 /// Returns the signature on `digest` if `directory` has an intact one that can be read.
 pub fn read_block_signature(
     directory: &dyn FileSystem,
@@ -115,11 +114,14 @@ pub fn write_signatures(
     for signatures in signatures.chunk_by(|left, right| get_number(left) == get_number(right)) {
         let slots = (signatures.iter())
             .map(|signed| (get_slot_offset(signed.0.record.height), encode_slot(signed)));
-        FILES.write_slots(directory, get_number(&signatures[0]), &Vec::from_iter(slots))?;
+        FILES.write_slots(
+            directory,
+            get_number(&signatures[0]),
+            &Vec::from_iter(slots),
+        )?;
     }
     Ok(())
 }
-
 
 /// Removes the files that have no slot from `height` on.
 pub fn prune_block_signatures(directory: &dyn FileSystem, height: Height) -> StorageResult<()> {

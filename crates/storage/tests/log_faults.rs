@@ -331,3 +331,33 @@ fn report_corrupt_last_vote_after_a_power_loss() {
         check_damage_report(&disks);
     }
 }
+
+#[test]
+fn refuse_sync_after_the_active_segment_is_deleted_or_replaced() {
+    for should_replace in [false, true] {
+        let disks = Disks::default();
+        let (mut log, _) = disks.open_log().unwrap();
+        log.append(&[Record::Safety(build_safety(1))], true)
+            .unwrap();
+        let name = disks
+            .data
+            .list_files_with_prefix(LOG_PREFIX)
+            .unwrap()
+            .remove(0);
+        let bytes = disks
+            .data
+            .open_file(&name)
+            .unwrap()
+            .unwrap()
+            .read_all()
+            .unwrap();
+        disks.data.remove_file(&name).unwrap();
+        if should_replace {
+            replace_file(&disks.data, &name, |file| file.append(&bytes)).unwrap();
+        }
+        let error = log
+            .append(&[Record::Safety(build_safety(2))], true)
+            .unwrap_err();
+        assert!(error.to_string().contains("deleted or replaced"), "{error}");
+    }
+}

@@ -1,7 +1,7 @@
 //! The client: fetches and stores a snapshot and its terms.
 //!
-//! The steps are manifest, committee, terms, snapshot. Terms are immutable and take longest, so
-//! they are fetched under whichever manifest came first, and the snapshot is chosen again after
+//! The steps are manifest, committee, ancestry, terms, snapshot. Terms are immutable and take
+//! longest, so they are fetched under whichever manifest came first, and the snapshot is chosen again after
 //! them. A change of snapshot starts over from the manifest and keeps everything that matches.
 //! The last terms are deferred until after the snapshot, so that the link stays busy while the
 //! operator loads it and executes the later blocks.
@@ -15,18 +15,22 @@ use std::{
 };
 
 use vidalia_crypto::SignatureScheme;
+use vidalia_guard::RestartBound;
 use vidalia_ledger::{
     ChunkId, LedgerContext, LedgerResult, Manifest, Section, SnapshotAssembler, decode_governance,
     read_served_manifests, verify_chunk,
 };
 use vidalia_storage::StagedTerms;
 use vidalia_types::{
-    BlsPublicKey, Committee, Exclusions, Height, Now, OperatorId, OperatorIdentity, Queue, decode,
+    BlockHash, BlsPublicKey, Committee, Epoch, Height, Now, OperatorId, OperatorIdentity, Queue,
+    decode,
 };
 
 use crate::{
     Action, Completion, Item, Message, Offer, SignedState, SyncPhase, SyncProgress,
     action::Event,
+    ancestry::{AncestryCheck, Placement},
+    backfill::Context,
     discovery::{MAX_PEERS, PeerDiscovery},
     offers::OfferTable,
     progress::RateMeter,
@@ -51,6 +55,9 @@ enum Step {
     Selection,
     Manifest,
     Committee(Arc<Manifest>),
+    Ancestry(Arc<Manifest>, Box<AncestryCheck>),
+    /// The own block is no ancestor of a snapshot of the registry's chain.
+    Conflict,
     Terms(Arc<Manifest>),
     /// A job is opening the assembler.
     Reuse,
@@ -88,7 +95,10 @@ pub struct SyncClient {
     step: Step,
     /// The governance chunks of the latest manifest; `None` until one has arrived.
     governance_chunks: BTreeMap<ChunkId, Option<Vec<u8>>>,
-    exclusions: Exclusions,
+    /// The key in the latest fetched governance state.
+    group_key: Option<BlsPublicKey>,
+    bound: Option<RestartBound>,
+    own_block: Option<(Height, BlockHash)>,
     terms: Option<TermsTransfer>,
     start_ms: u64,
     last_event_ms: u64,
@@ -132,7 +142,9 @@ impl SyncClient {
             chunk_deniers: None,
             step: Step::Selection,
             governance_chunks: BTreeMap::new(),
-            exclusions: Exclusions::default(),
+            group_key: None,
+            bound: None,
+            own_block: None,
             terms: None,
             start_ms: now.monotonic_ms,
             last_event_ms: now.monotonic_ms,
@@ -147,9 +159,24 @@ impl SyncClient {
         client
     }
 
-    /// Returns the exclusions in the state of the latest target.
-    pub fn get_exclusions(&self) -> &Exclusions {
-        &self.exclusions
+    /// Returns the newest committee that the client knows, and the group key of its snapshots.
+    pub(crate) fn get_committee(&self) -> (&Committee, Option<BlsPublicKey>) {
+        (self.offers.get_committee(), self.group_key)
+    }
+
+    /// Without a `bound`, the client takes only a state of the first epoch or of one that has ended.
+    pub fn set_restart_bound(&mut self, bound: Option<RestartBound>) {
+        self.bound = bound;
+    }
+
+    /// Makes the client refuse a snapshot that has another hash at the height of `own_block`.
+    pub fn require_ancestor(&mut self, own_block: Option<(Height, BlockHash)>) {
+        self.own_block = own_block;
+    }
+
+    /// Returns whether the registry's chain lacks the required ancestor. The client can then be dropped.
+    pub fn has_conflict(&self) -> bool {
+        matches!(self.step, Step::Conflict) && self.is_idle()
     }
 
     /// Lets the client run beside a ledger. Call it before the first poll.
@@ -262,6 +289,9 @@ impl SyncClient {
             }
             Message::Peers(identities) => self.handle_reported_peers(from, identities),
             Message::Response { item, bytes } => {
+                if let Step::Ancestry(_, check) = &mut self.step {
+                    check.handle_response(from, item, bytes.as_deref().unwrap_or_default());
+                }
                 let is_needed = worker.accept_response(now_ms, from, item, bytes.is_some());
                 if let (Item::Chunk(id), None, Step::Snapshot(_, missing), Some(deniers)) =
                     (item, &bytes, &self.step, &mut self.chunk_deniers)
@@ -391,30 +421,52 @@ impl SyncClient {
         self.try_finish_committee(manifest)
     }
 
-    /// Once all governance chunks are present, adds their operators as peers and starts the terms.
+    /// Once all governance chunks are present, adds their operators as peers.
     fn try_finish_committee(&mut self, manifest: Arc<Manifest>) -> LedgerResult<()> {
         let chunks = self.governance_chunks.values().map(Option::as_deref);
         if let Some(chunks) = chunks.collect::<Option<Vec<_>>>() {
             let governance = decode_governance(&self.context.genesis, &chunks)?;
             self.set_committee(governance.get_committee(), governance.get_group_key());
-            self.exclusions.clone_from(governance.get_exclusions());
+            self.group_key = governance.get_group_key();
             self.connect_peers(governance.get_peers());
             (self.is_agreement_suspect, self.has_new_peers) = (false, false);
-            // Only faulty peers accept a newcomer before its approval, and a restart may have
-            // declared their snapshot lost.
-            let is_approved = governance.find_identity(self.operator).is_some()
-                || governance.is_retired(self.operator)
-                || (self.offers.get_committee().find_index(self.operator)).is_some();
-            if let Some(target) = self.target.filter(|_| !is_approved) {
-                self.offers.mark_unapproved(&target);
-                if !self.offers.has_enough_holders(&target) {
-                    self.abandon_target();
-                    return Ok(());
-                }
+            // The first epoch has no restart, and its states have no group key.
+            match manifest.position.epoch {
+                Epoch(0) => self.start_terms(manifest),
+                _ => self.step = Step::Ancestry(manifest, Box::default()),
             }
-            self.start_terms(manifest);
         }
         Ok(())
+    }
+
+    fn advance_ancestry_check(&mut self, now_ms: u64) {
+        let (Step::Ancestry(manifest, check), Some(verifier)) =
+            (&mut self.step, self.offers.get_verifier())
+        else {
+            return;
+        };
+        let mut context = Context {
+            now_ms,
+            operator: self.operator,
+            committee: self.offers.get_committee(),
+            former_source: None,
+            verifier,
+            worker: &mut self.worker,
+        };
+        let (manifest, height) = (manifest.clone(), manifest.summary.height);
+        match check.poll_placement(&mut context, &manifest, self.bound, self.own_block) {
+            None => {}
+            Some(Placement::Accepted) => self.start_terms(manifest),
+            Some(Placement::Unconfirmed) => {
+                tracing::warn!(%height, "too few members confirm a snapshot from before their last restart");
+                (self.target.iter()).for_each(|target| self.offers.mark_unconfirmed(target));
+                self.abandon_target();
+            }
+            Some(Placement::Conflicting) => {
+                tracing::error!(%height, own_block = ?self.own_block, "the own block is no ancestor of a signed snapshot");
+                self.step = Step::Conflict;
+            }
+        }
     }
 
     fn start_terms(&mut self, manifest: Arc<Manifest>) {
@@ -436,6 +488,7 @@ impl SyncClient {
         if now_ms >= self.next_review_ms && !matches!(self.step, Step::Finished) {
             self.review_target(now_ms);
         }
+        self.advance_ancestry_check(now_ms);
         self.advance_step(now_ms);
         // A peer with another snapshot serves the terms and chunks that it shares with the target.
         let is_source = |peer, item: &Item| match (item, &self.target) {
@@ -460,11 +513,16 @@ impl SyncClient {
             self.report_progress();
         }
         let Some(target) = self.target else {
+            if now_ms - self.start_ms > AGREEMENT_TIMEOUT_MS
+                && self.select_offer(now_ms, true).is_none()
+            {
+                self.offers.clear_unconfirmed();
+            }
             return;
         };
         let needs_target = matches!(
             self.step,
-            Step::Manifest | Step::Committee(..) | Step::Snapshot(..)
+            Step::Manifest | Step::Committee(..) | Step::Ancestry(..) | Step::Snapshot(..)
         );
         let needs_committee = matches!(self.step, Step::Terms(_)) && self.has_new_peers;
         if needs_target && now_ms - self.last_event_ms >= STALL_TIMEOUT_MS {
@@ -576,7 +634,7 @@ impl SyncClient {
         let phase = match self.step {
             Step::Selection => SyncPhase::WaitingForSnapshot,
             Step::Manifest => SyncPhase::Manifest,
-            Step::Committee(..) => SyncPhase::Committee,
+            Step::Committee(..) | Step::Ancestry(..) | Step::Conflict => SyncPhase::Committee,
             Step::Terms(_) | Step::DeferredTerms => SyncPhase::Terms,
             Step::Reuse | Step::Snapshot(..) | Step::Staged(_) | Step::Publication => {
                 SyncPhase::Snapshot

@@ -11,6 +11,7 @@
 )]
 
 mod action;
+mod ancestry;
 mod backfill;
 mod block_holders;
 pub mod catch_up;
@@ -19,6 +20,7 @@ mod discovery;
 mod handover;
 mod message;
 mod offers;
+mod probe;
 mod progress;
 mod repair;
 mod scrub;
@@ -36,6 +38,7 @@ pub use action::{Action, Completion};
 pub use block_holders::BlockHolders;
 pub use client::SyncClient;
 pub use message::{Item, Message, Offer};
+pub use probe::{AncestryProbe, ProbeAction, ProbeMessage, ProbeNonce};
 pub use progress::{SyncPhase, SyncProgress};
 pub use repair::RepairClient;
 pub use server::SyncServer;

@@ -51,6 +51,15 @@ pub enum Item {
     RetainedSignatures(Height),
     /// The peer's highest `SignedState` below this height.
     SignedState(Height),
+    /// The peer's state root at this height, and the consensus epoch that its log has reached.
+    StateClaim(Height),
+    /// The height above the highest block that the peer has executed below this height.
+    HistoryEnd(Height),
+    /// The block record at `height`, and its path in the tree of the blocks up to `last`.
+    RecordProof {
+        height: Height,
+        last: Height,
+    },
 }
 
 /// A state sync message. Servers keep no session, so any message may be lost or repeated.

@@ -16,7 +16,7 @@ use vidalia_ledger::{LedgerError, LedgerResult, compute_genesis_summary};
 use vidalia_peers::PeerScore;
 use vidalia_types::{
     ACKNOWLEDGMENT_DST, BlockDigest, BlsPublicKey, BlsSignature, CHECKPOINT_DST, Checkpoint,
-    Committee, Epoch, Genesis, Height, OperatorId, RegistryId, StateSummary,
+    Committee, Epoch, Genesis, Height, OperatorId, RegistryId, StateRoot, StateSummary,
     build_checkpoint_message, get_fault_limit,
 };
 
@@ -85,8 +85,9 @@ pub(crate) struct OfferTable {
     verifier: Option<CheckpointVerifier>,
     peers: BTreeMap<OperatorId, PeerOffers>,
     score: PeerScore,
-    /// The roots of the authentic offers whose state precedes the approval of this operator.
-    unapproved_roots: BTreeSet<vidalia_types::StateRoot>,
+    /// The roots of the authentic offers that the members have not confirmed. They are selected
+    /// again once no other offer is left.
+    unconfirmed_roots: BTreeSet<StateRoot>,
 }
 
 impl OfferTable {
@@ -109,7 +110,7 @@ impl OfferTable {
             verifier: None,
             peers: BTreeMap::new(),
             score: PeerScore::default(),
-            unapproved_roots: BTreeSet::new(),
+            unconfirmed_roots: BTreeSet::new(),
         }
     }
 
@@ -166,20 +167,12 @@ impl OfferTable {
         }
     }
 
-    /// One holder suffices for an `offer` that can be verified, unless it may be lost. A generated
-    /// test state needs `f + 1` peers, which need not be members of the known committee.
-    pub(crate) fn has_enough_holders(&self, offer: &Offer) -> bool {
+    /// One holder suffices for an `offer` that can be verified. A generated test state needs
+    /// `f + 1` peers, which need not be members of the known committee.
+    fn has_enough_holders(&self, offer: &Offer) -> bool {
         let is_verifiable = offer.checkpoint.is_some() || self.genesis.test_state.is_none();
         let fault_limit = get_fault_limit(self.committee.members.len());
-        !self.may_be_lost(offer)
-            && (is_verifiable || self.iterate_holders(offer).count() > fault_limit)
-    }
-
-    /// Returns whether `offer` has one of `unapproved_roots`, and all its holders may be faulty.
-    fn may_be_lost(&self, offer: &Offer) -> bool {
-        let member_count = self.committee.members.len();
-        (self.unapproved_roots).contains(&offer.summary.compute_root())
-            && self.iterate_holders(offer).count() <= get_fault_limit(member_count)
+        is_verifiable || self.iterate_holders(offer).count() > fault_limit
     }
 
     pub(crate) fn expire_offers(&mut self, now_ms: u64) {
@@ -219,14 +212,22 @@ impl OfferTable {
         }
     }
 
-    pub(crate) fn mark_unapproved(&mut self, offer: &Offer) {
-        self.unapproved_roots.insert(offer.summary.compute_root());
+    pub(crate) fn mark_unconfirmed(&mut self, offer: &Offer) {
+        self.unconfirmed_roots.insert(offer.summary.compute_root());
+    }
+
+    pub(crate) fn clear_unconfirmed(&mut self) {
+        self.unconfirmed_roots.clear();
+    }
+
+    pub(crate) fn get_verifier(&self) -> Option<&CheckpointVerifier> {
+        self.verifier.as_ref()
     }
 
     /// Returns the highest agreed offer.
     pub(crate) fn select_agreed_offer(&mut self, now_ms: u64) -> Option<Offer> {
         let mut offers = self.list_offers();
-        offers.retain(|offer| self.is_agreed(offer) && !self.may_be_lost(offer));
+        offers.retain(|offer| self.is_agreed(offer));
         offers.sort_by_key(|offer| Reverse(offer.summary.height));
         offers
             .into_iter()
@@ -258,6 +259,11 @@ impl OfferTable {
         let mut seen = BTreeSet::new();
         (self.peers.values().flat_map(|peer| &peer.offers))
             .filter(|offer| offer.summary.height >= self.min_height)
+            .filter(|offer| {
+                !self
+                    .unconfirmed_roots
+                    .contains(&offer.summary.compute_root())
+            })
             .filter(|offer| seen.insert(vidalia_types::encode(offer)))
             .copied()
             .collect()

@@ -265,7 +265,9 @@ impl RepairClient {
             Item::History { .. } if bytes.is_empty() && sources.former_source == Some(from) => {
                 self.blocks.withdraw_claim(from, item)
             }
-            Item::SignedState(_) => self.blocks.handle_signed_state(from, item, &bytes),
+            Item::HistoryEnd(_) | Item::SignedState(_) | Item::RecordProof { .. } => {
+                self.blocks.handle_anchor(from, item, &bytes)
+            }
             Item::ExecutionHashes { .. } => self.blocks.handle_hashes(from, item, &bytes),
             Item::HistoryStart(_) => {
                 self.blocks.handle_claim(now_ms, from, item, &bytes);

@@ -13,8 +13,9 @@ use vidalia_types::{BlsPublicKey, Height, Job, OperatorId, OperatorIdentity, Que
 
 use crate::{
     Item, Message, Offer, SignedState,
+    ancestry::{read_record_proof, read_state_claim},
     backfill::{
-        read_checkpoints, read_execution_hashes, read_history_start, read_page,
+        read_checkpoints, read_execution_hashes, read_history_end, read_history_start, read_page,
         read_retained_heights, read_retained_periods,
     },
     offers::{CheckpointVerifier, MAX_OFFERS},
@@ -26,6 +27,8 @@ use crate::{
 const IDLE_TIMEOUT_MS: u64 = 10_000;
 /// What a listing of the bulk directory counts toward a client's rate.
 const CHARGED_BYTES_PER_LISTING: usize = 256 << 10;
+/// What the records that yield one node of a path in the blocks tree count.
+const CHARGED_BYTES_PER_NODE: usize = 16 << 10;
 
 /// Serves the local snapshots, terms and history to authenticated peers.
 #[derive(Clone)]
@@ -223,6 +226,7 @@ impl SyncServer {
                 self.read_log(|log| read_execution_hashes(log, start..end, hashed_bytes))
             }
             Item::HistoryStart(end) => self.read_log(|log| Ok(read_history_start(log, end))),
+            Item::HistoryEnd(end) => self.read_log(|log| Ok(Some(read_history_end(log, end)))),
             Item::RetainedHeights(_) | Item::RetainedPeriods(_) if self.is_pruning => Ok(None),
             Item::RetainedHeights(end) => self.read_log(|log| read_retained_heights(log, end)),
             Item::RetainedPeriods(end) => {
@@ -233,6 +237,11 @@ impl SyncServer {
                 *hashed_bytes += CHARGED_BYTES_PER_LISTING;
                 let state = SignedState::find_highest(&*self.context.bulk, log, Height(1)..end)?;
                 Ok(state.map(|state| encode(&vec![state])))
+            }),
+            Item::StateClaim(height) => self.read_log(|log| read_state_claim(log, height)),
+            Item::RecordProof { height, last } => self.read_log(|log| {
+                *hashed_bytes += CHARGED_BYTES_PER_NODE * (last.0 | 1).ilog2() as usize;
+                read_record_proof(log, height, last)
             }),
             Item::Checkpoints { start, end } => {
                 self.read_log(|log| read_checkpoints(log, start..end))

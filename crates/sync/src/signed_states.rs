@@ -12,6 +12,8 @@ use vidalia_storage::{
 };
 use vidalia_types::{Checkpoint, Height, StateSummary};
 
+use crate::offers::CheckpointVerifier;
+
 pub const SIGNED_STATE_PREFIX: &str = "signed-state-";
 const FORMAT_VERSION: u32 = 1;
 
@@ -27,6 +29,11 @@ fn format_file_name(height: Height) -> String {
 }
 
 impl SignedState {
+    pub(crate) fn verify_signature(&self, verifier: &CheckpointVerifier) -> bool {
+        self.checkpoint.root == self.summary.compute_root()
+            && verifier.verify_checkpoint(&self.checkpoint)
+    }
+
     /// Durably stores this state in the bulk `directory`.
     pub fn write_file(&self, directory: &dyn FileSystem) -> StorageResult<()> {
         let name = format_file_name(self.summary.height);

@@ -16,13 +16,35 @@ use crate::{
 pub(crate) const VIEW_BITS: u32 = 48;
 
 /// A consensus epoch: the part of `epoch` after its restart `number`, or before any if that is 0.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
 pub struct RestartId {
     pub epoch: Epoch,
     pub number: u16,
 }
 
 impl RestartId {
+    pub fn from_epoch(epoch: Epoch) -> Self {
+        Self { epoch, number: 0 }
+    }
+
+    /// Returns the id that no restart of `epoch` exceeds.
+    pub fn from_epoch_end(epoch: Epoch) -> Self {
+        let number = u16::MAX;
+        Self { epoch, number }
+    }
+
     pub fn from_view(epoch: Epoch, view: View) -> Self {
         let number = (view.0 >> VIEW_BITS) as u16;
         Self { epoch, number }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rand::seq::IteratorRandom;
-use vidalia_types::{Block, BlockHash, Height, Now, QuorumCertificate, Round};
+use vidalia_types::{Block, BlockHash, Height, Now, QuorumCertificate, RestartId, Round};
 
 use super::Consensus;
 use crate::{Action, Body, CommittedBlock, Statement, chain::Chain, safety};
@@ -157,6 +157,13 @@ impl Consensus {
         let committed = self.chain.commit_blocks(blocks, certificate);
         self.emit_commits(now, committed);
         true
+    }
+
+    /// Commits only on certificates from `min_id` on, and on none without it.
+    pub fn set_min_commit_id(&mut self, now: Now, min_id: Option<RestartId>) {
+        if std::mem::replace(&mut self.chain.min_commit_id, min_id) != min_id && !self.has_ended() {
+            self.try_commit(now);
+        }
     }
 
     fn try_commit(&mut self, now: Now) -> bool {

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use vidalia_peers::RateLimiter;
 use vidalia_types::{
     Block, BlockHash, BlsSignature, ChainPosition, Committee, Epoch, Height, LeaderSchedule, Now,
-    OperatorId, ParsedBatch, RestartId, Round, SafetyState, View, split_payload,
+    OperatorId, ParsedBatch, Round, SafetyState, View, split_payload,
 };
 
 use crate::{
@@ -490,11 +490,6 @@ impl Consensus {
         Progress {
             view: self.get_view(),
             committed_height: self.chain.committed.height,
-            restart_number: RestartId::from_view(
-                self.safety.epoch,
-                self.chain.committed.round.view,
-            )
-            .number,
             is_voting: self.is_voting(),
             held_sequences,
             sent_ms: now_ms as u16,

@@ -5,18 +5,12 @@
 //! drafts every document, so a quorum is again two honest operators. It may withhold its own
 //! endorsement or a commit, so each operator learns of a committed chain at any time, or never.
 
-mod following;
-mod halt_proofs;
 mod recovery;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use vidalia_types::{Exclusions, Height, Period, RestartDocument, limits::PERIOD_MS};
 
-use self::{
-    following::FollowingMutation,
-    halt_proofs::{HaltProof, HaltProofMutation},
-};
 use crate::state::HONEST_COUNT;
 
 const HONEST_QUORUM: usize = 2;
@@ -40,7 +34,6 @@ struct Operator {
     endorsed: BTreeSet<Chain>,
     /// Each is a share on the period of the chain's last block.
     shares: BTreeSet<Chain>,
-    halt_shares: BTreeSet<HaltProof>,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -68,17 +61,12 @@ enum Mutation {
     SignAtRestartBlock,
     /// A final block becomes an operator's signed block before the vote that commits it.
     RecordFinalVote,
-    Following(FollowingMutation),
-    HaltProof(HaltProofMutation),
 }
 
 #[derive(Debug, PartialEq)]
 enum Violation {
     TwoRoots,
     TwoRestarts,
-    SupersededRestartFollowed,
-    /// A halt proof stops an operator whose chain a quorum has signed.
-    FalseConflict,
     /// The honest administrators cannot resume without the Byzantine operator.
     Halt,
 }
@@ -184,12 +172,6 @@ impl Model {
             {
                 operator.shares.insert(chain[..=height].to_vec());
             }
-            let periods = (pair[0].period + 1..pair[1].period)
-                .filter(|period| !exclusions.contains_period(Period((*period).into())));
-            (operator.halt_shares).extend(periods.map(|period| HaltProof {
-                chain: chain[..=height].to_vec(),
-                period,
-            }));
         }
     }
 
@@ -366,13 +348,6 @@ impl Model {
         let (mut visited, mut has_halt) = (HashSet::new(), false);
         while let Some(state) = stack.pop() {
             check_invariants(&state)?;
-            // A mutation of another rule must reach its own violation.
-            if matches!(self.mutation, None | Some(Mutation::Following(_))) {
-                self.check_following(&state)?;
-            }
-            if matches!(self.mutation, None | Some(Mutation::HaltProof(_))) {
-                self.check_halt_proofs(&state)?;
-            }
             has_halt = has_halt
                 || !(self.can_resume(&state)
                     || self.allows_epoch_conflict && recovery::has_epoch_conflict(&state));
@@ -502,13 +477,7 @@ fn check_restart_with_reset_of_block_time() {
         document_kinds: &[DocumentKind::Reset],
         ..LOSS_MODEL
     };
-    let mutations = [
-        (Mutation::IgnoreExclusions, Violation::TwoRoots),
-        (
-            Mutation::HaltProof(HaltProofMutation::IgnoreExclusions),
-            Violation::FalseConflict,
-        ),
-    ];
+    let mutations = [(Mutation::IgnoreExclusions, Violation::TwoRoots)];
     check_model(model, &mutations);
 }
 
@@ -523,16 +492,7 @@ const SUPERSEDING_MODEL: Model = Model {
 
 #[test]
 fn check_superseded_documents_with_withheld_endorsements() {
-    let build_case = |mutation| {
-        (
-            Mutation::Following(mutation),
-            Violation::SupersededRestartFollowed,
-        )
-    };
     let mutations = [
-        build_case(FollowingMutation::IgnoreOwnEndorsement),
-        build_case(FollowingMutation::SkipViewQuorum),
-        build_case(FollowingMutation::ReportAppliedView),
         (Mutation::ForgetLaterEndorsement, Violation::TwoRoots),
         (Mutation::RefuseEarlierDocument, Violation::Halt),
     ];

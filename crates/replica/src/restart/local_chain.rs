@@ -15,7 +15,6 @@ use super::{
     error::{RestartError, RestartResult},
     files::{BlockSummary, RestartFile, TimeReset},
 };
-use crate::halts::HaltProofs;
 
 pub(super) struct LocalChain {
     registry_id: RegistryId,
@@ -186,33 +185,34 @@ impl LocalChain {
         ))
     }
 
-    /// Returns the reset for a chain that has jumped over `now_ms`. There is none if neither the log
-    /// nor `halts` has the jump, or if no unsigned period remains before the signed ones.
-    pub fn find_time_reset(
-        &self,
-        now_ms: u64,
-        halts: &HaltProofs,
-    ) -> StorageResult<Option<TimeReset>> {
-        let (mut block, mut first_future_ms) = (self.get_last_block(), None);
-        while block.timestamp_ms > now_ms {
-            first_future_ms = Some(block.timestamp_ms.min(first_future_ms.unwrap_or(u64::MAX)));
-            block = match self.find_block(Height(block.height.0 - 1))? {
-                Some(parent) => parent,
-                None if block.height == Height(1) => BlockSummary::default(),
-                None => {
-                    let Some(jump) = halts.find_time_jump(block.height, now_ms) else {
-                        return Ok(None);
-                    };
-                    first_future_ms =
-                        first_future_ms.min(Some(jump.checkpoint.period.get_end_ms()));
-                    BlockSummary {
-                        timestamp_ms: jump.state.timestamp_ms,
-                        ..BlockSummary::default()
-                    }
-                }
+    /// Returns the timestamp of the block at `height`, which may be pruned.
+    fn find_timestamp_ms(&self, height: Height) -> StorageResult<Option<u64>> {
+        Ok(match self.find_block(height)? {
+            Some(block) => Some(block.timestamp_ms),
+            None if height == Height(0) => Some(0),
+            None => (ignore_corruption(self.log.read_block_leaf(height))?.flatten())
+                .map(|leaf| leaf.record.timestamp_ms),
+        })
+    }
+
+    /// Returns the reset for a chain that has jumped over `now_ms`. There is none if the block records
+    /// lack the jump, or if no unsigned period remains before the signed ones.
+    pub fn find_time_reset(&self, now_ms: u64) -> StorageResult<Option<TimeReset>> {
+        let BlockSummary {
+            mut height,
+            mut timestamp_ms,
+            ..
+        } = self.get_last_block();
+        let mut first_future_ms = None;
+        while timestamp_ms > now_ms {
+            first_future_ms = Some(timestamp_ms.min(first_future_ms.unwrap_or(u64::MAX)));
+            height = Height(height.0 - 1);
+            let Some(parent_ms) = self.find_timestamp_ms(height)? else {
+                return Ok(None);
             };
+            timestamp_ms = parent_ms;
         }
-        let min_timestamp_ms = block.timestamp_ms + MAX_EXPIRY_MS;
+        let min_timestamp_ms = timestamp_ms + MAX_EXPIRY_MS;
         let reset = first_future_ms.map(|future_ms| TimeReset {
             min_timestamp_ms,
             timestamp_ms: min_timestamp_ms.max(now_ms),

@@ -8,8 +8,8 @@ use vidalia_guard::{ChainGuard, select_vote_state};
 use vidalia_ledger::LedgerContext;
 use vidalia_storage::{ArchiveStore, BlockLog, FileSystem, Record, Recovered};
 use vidalia_types::{
-    Committee, ComplaintCertificate, Exclusions, FileVersion, Job, Period, QuorumCertificate,
-    RegistryId, RestartDocument, RestartId, SafetyState, limits::MAX_EXPIRY_MS,
+    Committee, ComplaintCertificate, FileVersion, Period, QuorumCertificate, RegistryId,
+    RestartDocument, RestartId, SafetyState, limits::MAX_EXPIRY_MS,
 };
 
 use super::{
@@ -21,10 +21,8 @@ use super::{
 };
 use crate::{
     SignedBlock,
-    halts::HaltProofs,
     known_committee::CommitteeFile,
     signed_block::SignedBlockFile,
-    value_file::ValueFile,
     witness::{WitnessStore, reconcile_witness},
 };
 
@@ -44,7 +42,6 @@ pub struct StoppedOperator {
     chain: LocalChain,
     committee: Committee,
     committee_file: CommitteeFile,
-    halt_file: ValueFile<HaltProofs>,
     signed_block_file: SignedBlockFile,
     witness: Arc<dyn WitnessStore>,
     /// While the operator is unconfirmed, the last period in which it can have signed.
@@ -99,7 +96,6 @@ impl StoppedOperator {
             vote_state: select_vote_state(recovered.safety, witnessed.vote_state),
             signed_block_file,
             record: witnessed.restart_document,
-            halt_file: ValueFile::open_file(secrets.clone(), registry_id)?,
             secrets_directory: secrets,
             registry_id,
             scheme,
@@ -148,9 +144,7 @@ impl StoppedOperator {
             signed_period: signed.period,
             committed: self.chain.committed,
             certified: self.chain.get_last_block(),
-            time_reset: self
-                .chain
-                .find_time_reset(now_ms, self.halt_file.get_value())?,
+            time_reset: self.chain.find_time_reset(now_ms)?,
             uncommitted_blocks: self.chain.encode_blocks(),
         })
     }
@@ -279,10 +273,8 @@ impl StoppedOperator {
         let mut timestamps_ms = base.timestamp_ms..=base.timestamp_ms;
         let is_reset = document.timestamp_ms < base.timestamp_ms;
         if is_reset {
-            let reset = (self
-                .chain
-                .find_time_reset(now_ms, self.halt_file.get_value())?)
-            .ok_or(RestartError::NoTimeJump(first_period))?;
+            let reset = (self.chain.find_time_reset(now_ms)?)
+                .ok_or(RestartError::NoTimeJump(first_period))?;
             (first_period, timestamps_ms) = (
                 reset.first_period,
                 reset.min_timestamp_ms..=reset.timestamp_ms,
@@ -375,7 +367,6 @@ impl StoppedOperator {
         }
         self.log.append(&records, true)?;
         if is_first_time {
-            self.remove_superseded_exclusions(document)?;
             let signed = SignedBlock::from_document(document);
             if !document.is_base_final {
                 (self.committee_file).replace_block(signed.height, signed.hash)?;
@@ -385,14 +376,6 @@ impl StoppedOperator {
                 .update_record(&|record| record.is_confirmed |= is_declared)?;
         }
         Ok(has_base || was_logged)
-    }
-
-    /// A stored exclusion above the base is that of a superseded document, and would hide snapshots.
-    fn remove_superseded_exclusions(&self, document: &RestartDocument) -> RestartResult<()> {
-        let mut file =
-            ValueFile::<Exclusions>::open_file(self.secrets_directory.clone(), self.registry_id)?;
-        (file.edit_value().0).retain(|exclusion| exclusion.height <= document.base_height);
-        Ok(file.try_start_write(0).map_or(Ok(()), Job::run)?)
     }
 
     /// The operator may already have followed its peers into later views.

@@ -2,12 +2,10 @@
 
 use vidalia_consensus::{Body, MAX_UNEXECUTED_BLOCKS};
 use vidalia_sync::catch_up;
-use vidalia_types::{
-    ChainPosition, Committee, Height, Now, OperatorId, QuorumCertificate, RestartId,
-};
+use vidalia_types::{ChainPosition, Committee, Height, Now, OperatorId, QuorumCertificate};
 
-use super::{Running, completion::RunningCompletion, epoch_anchor::EpochAnchor};
-use crate::{host::Host, known_committee::KnownEpoch};
+use super::{Running, completion::RunningCompletion};
+use crate::{host::Host, known_committee::KnownEpoch, restart::verify_certificate};
 
 /// An operator is behind if `f + 1` members have committed this many more blocks.
 const MAX_LIVE_LAG_BLOCKS: u64 = 20;
@@ -17,19 +15,6 @@ impl Running {
     pub(super) fn start_catch_up_epoch(&mut self, host: &mut Host, position: &ChainPosition) {
         let committee = self.governance.get_committee();
         self.catch_up.set_committee(committee);
-        let previous = self.epoch_anchor.take();
-        self.epoch_anchor = (host.committee_file.find_later_epoch(committee.epoch))
-            .map(|later| previous.unwrap_or_else(|| EpochAnchor::new(later.clone())));
-        if let Some(EpochAnchor { known, .. }) = &self.epoch_anchor {
-            self.catch_up.require_block(known.height, known.block_hash);
-        }
-        let signed = host.signed_block_file.get_block();
-        if signed.round.is_restart()
-            && signed.epoch == committee.epoch
-            && !self.is_epoch_outdated(host)
-        {
-            self.catch_up.require_block(signed.height, signed.hash);
-        }
         let group_key = (host.get_trusted_group_key()).or(self.governance.get_group_key());
         self.survey.set_committee(committee, group_key);
         if let Some(client) = &mut host.sync_client {
@@ -70,11 +55,7 @@ impl Running {
     ) {
         match &message.body {
             Body::Progress(progress) => {
-                self.record_claim(host, now, from, progress.committed_height);
-                (self.restart_claims).record_progress(from, message.epoch, progress);
-                if let Some(anchor) = &mut self.epoch_anchor {
-                    anchor.handle_progress(host, now, (from, message.epoch), progress);
-                }
+                self.record_claim(host, now, from, progress.committed_height)
             }
             // Only catch-up checks that a restart has taken effect.
             Body::Block(block) if block.round.is_restart() => return,
@@ -99,9 +80,7 @@ impl Running {
         for (peer, request) in requests {
             host.send_catch_up_request(peer, request);
         }
-        if let (Some(governance), Some(epoch)) = (&self.durable_governance, &self.known_epoch)
-            && self.may_store_committee(host, now)
-        {
+        if let (Some(governance), Some(epoch)) = (&self.durable_governance, &self.known_epoch) {
             host.store_committee(now, governance, epoch);
         }
     }
@@ -114,26 +93,19 @@ impl Running {
         page: catch_up::BlockPage,
         committed: Height,
     ) {
-        if let (None, Some(anchor)) = (last, &mut self.epoch_anchor)
-            && anchor.try_lower_block(host, from, &page)
-        {
-            return (self.catch_up).require_block(anchor.known.height, anchor.known.block_hash);
-        }
         // A page with `last` ends at a hash that is already trusted.
-        if let (None, Some(block)) = (last, page.blocks.last())
-            && block.round.is_restart()
-            && !self.may_follow_restart(host, block)
-        {
+        if last.is_none() && !self.may_follow_page(host, &page) {
             return;
         }
         let Some(consensus) = &mut self.consensus else {
             return;
         };
-        // A certificate from before a restart may commit a block that the restart abandoned.
-        let min_id = host.guard.get_restart_id();
-        let verify = |certificate: &QuorumCertificate| {
-            RestartId::from_view(min_id.epoch, certificate.data.round.view) >= min_id
-                && consensus.verify_commit(now, certificate)
+        let (local, newest) = (&host.local, host.probe.get_committee());
+        let epoch = page.blocks.last().map(|block| block.epoch);
+        let is_own_epoch = epoch == Some(host.guard.get_restart_id().epoch);
+        let verify = |certificate: &QuorumCertificate| match is_own_epoch {
+            true => consensus.verify_commit(now, certificate),
+            false => verify_certificate(&*local.scheme, newest, &local.registry_id, certificate),
         };
         let Some(page) =
             (self.catch_up).handle_page(now.monotonic_ms, (from, last), page, committed, verify)

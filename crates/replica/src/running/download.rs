@@ -27,7 +27,10 @@ impl Running {
             return self.poll_survey(host, now, min_height);
         };
         let staged_height = download.client.get_staged_height();
-        if staged_height.unwrap_or(download.height) < min_height {
+        if download.client.has_conflict() {
+            self.download = None;
+            host.guard.record_conflict();
+        } else if staged_height.unwrap_or(download.height) < min_height {
             self.download
                 .take_if(|download| download.running_job_count == 0);
         } else if staged_height.is_some() {
@@ -41,12 +44,13 @@ impl Running {
             }
             self.start_rebuild(host, Rebuild::Outdated);
         } else {
+            (host.probe).update_client(&mut host.guard, &mut download.client);
             let actions = download.client.poll_actions(now);
             let jobs = (actions.iter()).filter(|action| matches!(action, Action::Run(_)));
             download.running_job_count += jobs.count();
             for action in actions {
                 match action {
-                    Action::Send { to, message } => self.send_sync_message(host, to, message),
+                    Action::Send { to, message } => host.send_message(to, Message::Sync(message)),
                     Action::Run(job) => self.run_job(host, job, RunningCompletion::Download),
                     Action::AddPeers(peers) => host.add_peers(peers),
                     _ => unreachable!("a staging client does not emit {action:?}"),
@@ -100,7 +104,10 @@ impl Running {
             &self.governance.get_rules().parameters,
             (self.summary.height, min_height),
         ) {
-            self.send_sync_message(host, Recipient::Operator(peer), SyncMessage::ListOffers);
+            host.send_message(
+                Recipient::Operator(peer),
+                Message::Sync(SyncMessage::ListOffers),
+            );
         }
         if let Some(height) = self.survey.try_select_height(now.monotonic_ms) {
             if let Some(snapshot) = &mut self.snapshot {
@@ -109,6 +116,7 @@ impl Running {
             tracing::info!(%height, "a peer offers a newer snapshot");
             let mut client = host.create_sync_client(now, min_height);
             client.enable_staging();
+            client.require_ancestor(self.find_own_block(host));
             self.download = Some(Download {
                 client,
                 height,
@@ -130,7 +138,11 @@ impl Running {
             SyncMessage::Offers(_)
                 | SyncMessage::Peers(_)
                 | SyncMessage::Response {
-                    item: Item::Manifest(_) | Item::Terms { .. } | Item::Chunk(_),
+                    item: Item::Manifest(_)
+                        | Item::Terms { .. }
+                        | Item::Chunk(_)
+                        | Item::StateClaim(_)
+                        | Item::RecordProof { .. },
                     ..
                 }
         );

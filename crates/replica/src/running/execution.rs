@@ -15,8 +15,9 @@ use crate::{
 const MAX_WAITING_RECORDS: usize = 128;
 
 impl Running {
-    pub(super) fn handle_commit(&mut self, host: &mut Host, commit: CommittedBlock) {
+    pub(super) fn handle_commit(&mut self, host: &mut Host, now: Now, commit: CommittedBlock) {
         host.guard.handle_commit(&commit.block, commit.hash);
+        (host.probe).record_commit(&mut host.guard, now, commit.block.timestamp_ms);
         if host.guard.has_conflict() {
             return;
         }
@@ -121,7 +122,6 @@ impl Running {
                 }
             }
         }
-        self.record_exclusions(host);
         if is_new_governance || has_replay_ended {
             host.update_peers(&self.governance);
             host.frontend.publish_governance(self.governance.clone());
@@ -136,19 +136,20 @@ impl Running {
         self.report_executed_state(host, now);
     }
 
-    /// Returns the height after the replay, while the peers have supplied no later block or snapshot.
+    /// Returns the next height, while the peers supply neither that block nor a snapshot.
     pub fn find_unreplayed_height(&self) -> Option<Height> {
         let height = self.consensus.as_ref()?.get_committed_height();
-        (height == self.replayed_height && self.download.is_none()).then(|| height.get_next())
+        (height == self.summary.height && self.download.is_none()).then(|| height.get_next())
     }
 
-    fn record_exclusions(&self, host: &mut Host) {
-        let restart_id = self.get_executed_restart_id();
-        host.record_exclusions(
-            self.governance.get_exclusions(),
-            self.summary.height,
-            restart_id,
-        );
+    /// Ends consensus for a further replay, because the log has the block at `height` again.
+    pub fn try_resume_replay(&mut self, host: &Host, height: Height) {
+        if self.find_unreplayed_height() == Some(height)
+            && (self.executor).try_resume_replay(host.frontend.get_log(), host.local.registry_id)
+        {
+            tracing::info!(%height, "the archive is available again; continuing the replay");
+            self.consensus = None;
+        }
     }
 
     /// The group has signed the snapshot, so a log that does not continue it is of another chain.
@@ -163,10 +164,12 @@ impl Running {
         }
     }
 
-    /// Distrusts what was executed after the latest snapshot, up to `height`, and rebuilds.
+    /// Distrusts what was executed after the latest snapshot, up to `height`, and rebuilds. The
+    /// blocks themselves may be wrong, so the snapshot need not descend from them.
     pub(super) fn abandon_diverged_state(&mut self, host: &mut Host, height: Height) {
         self.mark_diverged_heights(host, height);
         self.start_rebuild(host, Rebuild::Diverged);
+        self.required_ancestor = None;
     }
 
     pub(super) fn mark_diverged_heights(&self, host: &mut Host, height: Height) {

@@ -1,25 +1,22 @@
 //! An operator that has a ledger: from the replay of its log until the state must be replaced.
 
+mod ancestry;
 mod catch_up;
 pub(crate) mod completion;
 mod components;
 pub(crate) mod confirmation;
 mod download;
-mod epoch_anchor;
 mod execution;
 mod forwarding;
-mod halts;
 mod handover;
 mod old_statements;
 mod repair;
-mod restart_claims;
 mod restarts;
 mod restrictions;
 mod signed_chain;
 mod signing;
 mod snapshots;
 mod task_state;
-mod unconfirmed_state;
 mod versions;
 
 use std::{collections::BTreeSet, sync::Arc};
@@ -30,17 +27,16 @@ use vidalia_consensus::Consensus;
 use vidalia_governance::Governance;
 use vidalia_guard::ChainGuard;
 use vidalia_ledger::{Ledger, LedgerReader};
-use vidalia_peers::RateLimiter;
 use vidalia_storage::{Record, Recovered};
 use vidalia_sync::{RepairClient, SnapshotSurvey, catch_up::CatchUpClient};
 use vidalia_types::{
-    Checkpoint, Height, Job, Now, OperatorId, Recipient, Round, SealedPeriods, StateSummary,
-    split_payload,
+    BlockHash, Checkpoint, Height, Job, Now, OperatorId, Recipient, RestartId, Round,
+    SealedPeriods, StateSummary, split_payload,
 };
 
 use self::completion::RunningCompletion;
 use crate::{
-    Capability, CompletionKind, FatalError, HaltMessage, Message, ServingState, Status, Submission,
+    Capability, CompletionKind, FatalError, Message, ServingState, Status, Submission,
     executor::Executor, host::Host, known_committee::KnownEpoch, log_writer::Effect,
     old_statements::BacklogScan, versions::VersionExchange,
 };
@@ -64,15 +60,14 @@ pub(crate) struct Running {
     pub download: Option<task_state::Download>,
     /// Where consensus has started; absent during the replay.
     known_epoch: Option<KnownEpoch>,
-    /// Set while the state is of an earlier epoch than `committee.public`.
-    epoch_anchor: Option<epoch_anchor::EpochAnchor>,
     /// After this operator has left, the peers that have reported its last block as committed.
     successors: BTreeSet<OperatorId>,
     /// Set if the operator was unconfirmed when consensus started.
     witness_requests: Option<confirmation::WitnessRequests>,
     executor: Executor,
     signer: ThresholdSigner,
-    restart_claims: restart_claims::RestartClaims,
+    /// The `min_id` of the last `RestartBound`, within which catch-up has trusted blocks.
+    min_restart_id: RestartId,
     backlog: BacklogScan,
     /// The earliest time at which old statements are read for the signer again.
     next_load_ms: u64,
@@ -96,10 +91,6 @@ pub(crate) struct Running {
     /// The height of the latest snapshot, whose root is certified.
     snapshot_height: Height,
     forward_limiter: task_state::ForwardLimiter,
-    /// Limits the signature checks of each peer's `HaltProof`s.
-    halt_limiter: RateLimiter<OperatorId>,
-    /// While set, `rebuild` waits.
-    fork_check: Option<task_state::ForkCheck>,
     /// As of the start of the current poll.
     serving_state: ServingState,
     recovery: task_state::RecoveryProgress,
@@ -107,6 +98,8 @@ pub(crate) struct Running {
     job_count: usize,
     /// Once set, no more work starts, and the replica replaces this instance when it is idle.
     pub rebuild: Option<Rebuild>,
+    /// The block from which the snapshot of `rebuild` must descend.
+    pub required_ancestor: Option<(Height, BlockHash)>,
 }
 
 impl Running {
@@ -139,7 +132,6 @@ impl Running {
             survey: SnapshotSurvey::new(host.context.genesis.clone(), host.local.scheme.clone()),
             download: None,
             known_epoch: None,
-            epoch_anchor: None,
             successors: BTreeSet::new(),
             executor: Executor::new(
                 ledger,
@@ -149,7 +141,7 @@ impl Running {
             ),
             witness_requests: None,
             signer,
-            restart_claims: restart_claims::RestartClaims::default(),
+            min_restart_id: RestartId::default(),
             backlog: BacklogScan::new(
                 now,
                 &host.frontend.get_log(),
@@ -168,8 +160,7 @@ impl Running {
             unpublished_checkpoints: Vec::new(),
             snapshot_height: summary.height,
             forward_limiter: task_state::ForwardLimiter::default(),
-            halt_limiter: RateLimiter::new(1, 1),
-            fork_check: None,
+            required_ancestor: None,
             serving_state: ServingState::default(),
             recovery: task_state::RecoveryProgress::default(),
             executed_request_count: 0,
@@ -179,7 +170,11 @@ impl Running {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.job_count == 0 && self.fork_check.is_none()
+        self.job_count == 0
+    }
+
+    pub fn is_retired(&self, host: &Host) -> bool {
+        self.consensus.is_some() && self.governance.is_retired(host.local.id)
     }
 
     fn run_job<T: 'static>(
@@ -199,6 +194,7 @@ impl Running {
         }
         tracing::warn!(?reason, height = %self.summary.height, "stopped signing; rebuilding the state from peers");
         host.frontend.withdraw_state();
+        self.required_ancestor = self.find_own_block(host);
         (self.rebuild, self.consensus) = (Some(reason), None);
     }
 
@@ -210,13 +206,7 @@ impl Running {
         message: Message,
     ) {
         self.versions.record_message(now.monotonic_ms, from);
-        if let Some(check) = &mut self.fork_check {
-            check.last_message_ms = now.monotonic_ms;
-        }
         match message {
-            Message::Halt(HaltMessage::Proof(proof)) => {
-                self.handle_halt_proof(host, now, from, &proof)
-            }
             _ if self.consensus.is_none() => {}
             Message::Consensus(message) => self.handle_consensus_message(host, now, from, message),
             Message::CatchUp(message) => self.handle_catch_up(host, now, from, message),
@@ -225,8 +215,8 @@ impl Running {
             }
             Message::WitnessReply(reply) => self.handle_witness_reply(host, now, from, &reply),
             _ if host.guard.is_fork_suspected() => {}
-            Message::Signing(message) => self.signer.handle_message(now, from, message),
-            Message::Time(_) | Message::Halt(HaltMessage::Request(_)) => {}
+            Message::Signing(message) => self.handle_signing_message(now, from, message),
+            Message::Time(_) | Message::Ancestry(_) => {}
             Message::Forward(request) => self.handle_forwarded_request(host, now, from, &request),
             Message::Sync(message) => self.handle_sync_message(now, from, message),
             Message::Versions(report) => {
@@ -342,8 +332,9 @@ impl Running {
 
     /// Advances every component, and returns the time at which consensus must be polled again.
     pub fn poll_components(&mut self, host: &mut Host, now: Now) -> Option<u64> {
-        self.halt_on_conflict(host, now);
-        self.poll_fork_check(host, now);
+        self.halt_on_conflict(host);
+        self.check_recorded_conflict(host);
+        self.apply_restart_bound(host, now);
         if self.rebuild.is_none() && host.frontend.take_corruption() {
             self.start_rebuild(host, Rebuild::Corrupt);
         }
@@ -397,8 +388,7 @@ impl Running {
             .unwrap_or_default()
         {
             match action {
-                vidalia_consensus::Action::Send { to, mut message } => {
-                    host.report_endorsed_view(&mut message);
+                vidalia_consensus::Action::Send { to, message } => {
                     host.send_message(to, Message::Consensus(message))
                 }
                 vidalia_consensus::Action::SendToFollowers(committee, message) => {
@@ -437,7 +427,7 @@ impl Running {
                 vidalia_consensus::Action::Run(job) => {
                     self.run_job(host, job, RunningCompletion::Verified)
                 }
-                vidalia_consensus::Action::Commit(commit) => self.handle_commit(host, commit),
+                vidalia_consensus::Action::Commit(commit) => self.handle_commit(host, now, commit),
             }
         }
     }
@@ -478,6 +468,7 @@ impl Running {
         previous
             .iter()
             .for_each(|previous| previous.transfer_requests(consensus));
+        self.apply_restart_bound(host, now);
     }
 
     pub fn fill_status(&self, host: &Host, now: Now, status: &mut Status) {

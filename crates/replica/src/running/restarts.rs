@@ -1,6 +1,6 @@
 //! What a running operator does at a restart block (`docs/protocol/restart.md`).
 
-use vidalia_types::{Block, Now, Round};
+use vidalia_types::{Now, Round};
 
 use super::{Running, components::create_signer};
 use crate::{host::Host, old_statements::BacklogScan};
@@ -9,20 +9,7 @@ impl Running {
     /// Returns whether the state may be one that a restart has declared lost. An operator that has
     /// left follows no more blocks, so it would not notice. No loss reaches back beyond a switch.
     pub(super) fn has_unconfirmed_blocks(&self, host: &Host) -> bool {
-        (self.executed_round != Round::default() && self.governance.is_retired(host.local.id))
-            || self.is_unconfirmed_newcomer(host)
-    }
-
-    /// Returns whether catch-up may commit the restart `block` on its endorsements alone. Faulty
-    /// members can complete those of a superseded document, but no quorum then reports its view.
-    pub(super) fn may_follow_restart(&self, host: &Host, block: &Block) -> bool {
-        let (id, claims) = (block.get_restart_id(), &self.restart_claims);
-        let committee = self.governance.get_committee();
-        let supporters = claims.iterate_supporters(id).chain([host.local.id]);
-        (host.restart_record.as_ref()).is_none_or(|document| document.get_id() <= id)
-            && (committee.count_members(claims.iterate_followers(id, block.height)))
-                .has_honest_member()
-            && committee.count_members(supporters).has_quorum()
+        self.executed_round != Round::default() && self.governance.is_retired(host.local.id)
     }
 
     /// Halts an operator that has passed a restart by a snapshot while its log holds lost blocks,
@@ -46,10 +33,8 @@ impl Running {
     /// The signer reads those that it still needs from the log.
     pub(super) fn handle_new_exclusion(&mut self, host: &mut Host, now: Now) {
         tracing::warn!(exclusion = ?self.governance.get_exclusions().0.last(), "a restart document excludes periods");
-        host.guard.set_fork_suspected(false);
         host.frontend
             .remove_excluded(self.governance.get_exclusions());
-        (host.halt_file.edit_value()).remove_excluded_proofs(self.governance.get_exclusions());
         (self.signer, self.due_snapshot) = (create_signer(host), None);
         self.unpublished_checkpoints.clear();
         // The backfill starts only after the replay.

@@ -65,7 +65,6 @@ impl Running {
         }
         // It then serves what it would without the start, under `Restriction::NoRecentBlock`.
         let has_started_in_halt = !self.recovery.has_caught_up
-            && !self.is_unconfirmed_newcomer(host)
             && (self.recovery.level_since_ms)
                 .is_some_and(|since_ms| now.monotonic_ms >= since_ms + HALT_DETECTION_MS);
         let committee = self.governance.get_committee();

@@ -3,7 +3,7 @@
 use vidalia_checkpoint::SigningLimit;
 use vidalia_types::Now;
 
-use super::{Running, completion::RunningCompletion};
+use super::{Rebuild, Running, completion::RunningCompletion};
 use crate::{Capability, SignedBlock, host::Host};
 
 impl Running {
@@ -33,13 +33,15 @@ impl Running {
         })
     }
 
-    /// Continues the halt of an earlier process until a quorum has committed a descendant of its last block.
+    /// Continues the halt of an earlier process until a quorum has committed a descendant of its last
+    /// block, or rests at that block.
     pub(super) fn check_recorded_conflict(&mut self, host: &mut Host) {
         let (Some(recorded), Some(_)) = (host.conflict_file.get_value().0, &self.consensus) else {
             return;
         };
         let id = self.get_executed_restart_id();
-        let is_resolved = (id.epoch, id.number, self.summary.height) > recorded;
+        let is_resolved = (id.epoch, id.number, self.summary.height) > recorded
+            || host.guard.is_quorum_at_committed_block();
         host.guard.set_fork_suspected(!is_resolved);
         if is_resolved {
             host.conflict_file.edit_value().0 = None;
@@ -48,22 +50,22 @@ impl Running {
 
     /// Ends consensus for good after a conflict. The state and the log stay, as evidence. A block
     /// whose hash nothing has checked may be wrong itself, so its state is rebuilt instead.
-    pub(super) fn halt_on_conflict(&mut self, host: &mut Host, now: Now) {
+    pub(super) fn halt_on_conflict(&mut self, host: &mut Host) {
         let guard = &mut host.guard;
         if let (Some(consensus), Some(height)) = (&self.consensus, guard.get_uncertified_height())
             && consensus.has_conflict()
             && consensus.get_committed_height() == height
             && height != host.signed_block_file.get_block().height
         {
-            return self.start_fork_check(host, now);
+            self.mark_diverged_heights(host, height);
+            return self.start_rebuild(host, Rebuild::Diverged);
         }
         if let Some(consensus) =
             (self.consensus).take_if(|consensus| guard.has_conflict() || consensus.has_conflict())
         {
             guard.record_conflict();
-            let (id, height) = (guard.get_restart_id(), consensus.get_committed_height());
-            host.conflict_file.edit_value().0 = Some((id.epoch, id.number, height));
             tracing::error!(committed_height = %consensus.get_committed_height(), signed_height = %guard.get_signed_block().height, signed_hash = %guard.get_signed_block().hash, "{}", crate::Restriction::ConflictingChain);
+            host.store_conflict(consensus.get_committed_height());
         }
     }
 }

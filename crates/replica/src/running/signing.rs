@@ -3,7 +3,7 @@
 use vidalia_storage::Record;
 use vidalia_types::Now;
 
-use super::Running;
+use super::{Rebuild, Running};
 use crate::{Action, Capability, CompletionKind, Message, host::Host};
 
 impl Running {
@@ -34,7 +34,6 @@ impl Running {
     pub(super) fn publish_checkpoints(&mut self, host: &mut Host) {
         if !self.executor.is_creating_view() {
             for checkpoint in std::mem::take(&mut self.unpublished_checkpoints) {
-                self.record_halt(host, checkpoint);
                 host.frontend.publish_checkpoint(checkpoint);
                 host.actions.push(Action::PublishCheckpoint(checkpoint));
                 host.actions.push(Action::Notify);
@@ -72,7 +71,8 @@ impl Running {
                     certified,
                 } => {
                     tracing::error!(%height, %local, %certified, "the local state root differs from the certified one");
-                    return self.start_fork_check(host, now);
+                    self.mark_diverged_heights(host, self.summary.height);
+                    return self.start_rebuild(host, Rebuild::Diverged);
                 }
             }
         }

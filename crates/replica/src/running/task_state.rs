@@ -54,11 +54,3 @@ impl PacedSnapshot {
         (self.next_step_ms, self.end_ms) = (0, 0);
     }
 }
-
-/// The query for a fork that precedes the rebuild of a contradicted state.
-pub(super) struct ForkCheck {
-    pub end_ms: u64,
-    pub next_request_ms: u64,
-    /// When any peer's last message arrived.
-    pub last_message_ms: u64,
-}

@@ -119,13 +119,6 @@ impl Cluster<'_> {
         error: &FatalError,
     ) -> Result<(), Violation> {
         let machine = &mut self.machines[index];
-        // The node starts itself again. No operator that the checker trusts may need that.
-        if matches!(error, FatalError::StateDiscarded)
-            && self.checker.untrusted.contains(&machine.operator)
-        {
-            machine.process = None;
-            return self.try_start_process(index);
-        }
         if let Some(PowerLossTrigger::AfterWrites(_)) = machine.trigger {
             return self.fire_trigger(index);
         }

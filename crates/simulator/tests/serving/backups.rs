@@ -2,7 +2,7 @@
 
 use std::{cell::Cell, rc::Rc};
 
-use vidalia_replica::{HaltMessage, HaltProof, Input, Message};
+use vidalia_replica::Message;
 use vidalia_simulator::{Delivery, Disks};
 use vidalia_storage::FileSystem;
 use vidalia_types::Period;
@@ -237,12 +237,9 @@ fn stay_halted_after_a_process_restart_beside_a_pruned_fork() {
 }
 
 #[test]
-fn stay_halted_after_a_process_restart_without_halt_proofs() {
+fn stay_halted_after_a_process_restart_without_block_records() {
     let is_fork_adopted = check_fork_adoption_after(true, |cluster| {
-        cluster.set_filter(|envelope| match envelope.message {
-            Message::Halt(_) => Delivery::Drop,
-            _ => Delivery::Deliver,
-        });
+        cluster.set_filter(ancestry::deny_record_proofs);
         prune_fork_after_conflict(cluster)
     });
     assert!(!is_fork_adopted, "a process restart forgets a conflict");
@@ -255,17 +252,9 @@ fn end_recorded_conflict_once_the_quorum_returns_to_the_own_chain() -> Result<()
 }
 
 #[test]
-#[should_panic(expected = "known issue: a recorded conflict halts the own chain")]
-fn end_recorded_conflict_if_the_quorum_needs_the_own_vote() {
-    let scenario = build_idle_scenario(0, 4);
-    let mut cluster = undo_fork(&scenario, &list_operators(0..2)).unwrap();
-    cluster.run_for(20_000).unwrap();
-    let status = cluster.get_frontend(OperatorId(3)).unwrap().get_status();
-    assert!(
-        !(status.restrictions.get_restrictions())
-            .contains(&vidalia_replica::Restriction::ConflictingChain),
-        "known issue: a recorded conflict halts the own chain"
-    );
+fn end_recorded_conflict_if_the_quorum_needs_the_own_vote() -> Result<(), Violation> {
+    undo_fork(&build_idle_scenario(0, 4), &list_operators(0..2))?
+        .run_until_checkpoint(&[OperatorId(3)].into(), 20_000)
 }
 
 /// Lets operators 0 to 2 fork, and then starts `returning` on the chain of operator 3.
@@ -315,33 +304,6 @@ fn undo_fork<'a>(
     cluster.set_filter(|_| Delivery::Deliver);
     cluster.stop_operator(OperatorId(2));
     Ok(cluster)
-}
-
-#[test]
-fn ignore_halt_proofs_with_an_altered_period_or_state() -> Result<(), Violation> {
-    let scenario = build_idle_scenario(0, 4);
-    let mut cluster = Cluster::open(&scenario)?;
-    let edits: [fn(&mut HaltProof); 2] = [
-        |proof| proof.checkpoint.period.0 += 100,
-        |proof| (proof.checkpoint.period.0, proof.state.height.0) = (u64::MAX, 1),
-    ];
-    for edit_proof in edits {
-        cluster.run_for(5_000)?;
-        let frontend = cluster.get_frontend(OBSERVER).unwrap();
-        let receipt_proof = frontend.prove_receipt(ReceiptId(1), None).unwrap();
-        let mut proof = HaltProof {
-            checkpoint: receipt_proof.checkpoint,
-            state: receipt_proof.state,
-        };
-        edit_proof(&mut proof);
-        let (from, message) = (
-            OperatorId(3),
-            Message::Halt(HaltMessage::Proof(proof.into())),
-        );
-        cluster.deliver_input(0, Input::Message { from, message })?;
-        cluster.run_until_checkpoint(&[OBSERVER].into(), 5_000)?;
-    }
-    Ok(())
 }
 
 #[test]

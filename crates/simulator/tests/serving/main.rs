@@ -1,5 +1,6 @@
 //! What operators sign, admit and answer after outages and restores.
 
+mod ancestry;
 mod backups;
 mod forwarding;
 mod halts;

@@ -171,7 +171,7 @@ fn keep_endorsement_across_a_restore_without_a_reboot() -> Result<(), Violation>
     stop_operators(&mut cluster, &all);
     let (backup, file) = (
         cluster.get_disks(OBSERVER).copy_files(),
-        cluster.draft_restart(&all)?,
+        cluster.draft_restart(&[OBSERVER].into())?,
     );
     (cluster.open_stopped_operator(OBSERVER)?).endorse_document(&file, cluster.get_unix_ms())?;
     cluster.get_disks(OBSERVER).restore_files(backup);

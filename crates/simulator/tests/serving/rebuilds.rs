@@ -1,5 +1,9 @@
 //! What must outlast a rebuild of the state within one process.
 
+use std::sync::Arc;
+
+use vidalia_storage::{FileSystem, MemoryArchive, move_file};
+
 use crate::*;
 
 #[test]
@@ -17,4 +21,57 @@ fn resume_signing_after_all_operators_rebuild_at_once() -> Result<(), Violation>
         }
     }
     Ok(())
+}
+
+#[test]
+fn continue_replay_after_a_peer_has_supplied_some_blocks() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, quorum) = (Cluster::open(&scenario)?, list_operators(0..3));
+    let archives = [(); 3].map(|()| Arc::new(MemoryArchive::default()));
+    stop_operators(&mut cluster, &quorum);
+    let mut backups = Vec::new();
+    for (id, archive) in quorum.iter().zip(&archives) {
+        cluster.get_settings(*id).archive = Some(archive.clone());
+        backups.push(cluster.get_disks(*id).data.copy_files());
+    }
+    start_operators(&mut cluster, &quorum)?;
+    cluster.run_for(2_000)?;
+    let peer_height = cluster
+        .get_frontend(OperatorId(3))
+        .unwrap()
+        .get_status()
+        .height;
+    cluster.stop_operator(OperatorId(3));
+    cluster.run_for(90_000)?;
+    for ((id, archive), backup) in quorum.iter().zip(&archives).zip(&backups) {
+        let log = cluster.get_frontend(*id).unwrap().get_log();
+        cluster.stop_operator(*id);
+        while log
+            .get_maintenance()
+            .archive_oldest_segment()
+            .unwrap()
+            .is_some()
+        {}
+        assert!(log.is_height_archived(peer_height.get_next()));
+        archive.lock_state().is_unavailable = true;
+        let data = &cluster.get_disks(*id).data;
+        for name in data.list_files_with_prefix("snapshot-").unwrap() {
+            data.remove_file(&name).unwrap();
+        }
+        for name in backup.list_files_with_prefix("snapshot-").unwrap() {
+            move_file(backup, data, &name).unwrap();
+        }
+    }
+    start_operators(&mut cluster, &list_operators(0..4))?;
+    cluster.run_for(20_000)?;
+    for id in &quorum {
+        let status = cluster.get_frontend(*id).unwrap().get_status();
+        assert!(
+            status.height >= peer_height && !status.signing,
+            "{status:?}"
+        );
+        assert_eq!(status.rebuild_count, 0);
+    }
+    (archives.iter()).for_each(|archive| archive.lock_state().is_unavailable = false);
+    cluster.run_until_checkpoint(&quorum, 20_000)
 }

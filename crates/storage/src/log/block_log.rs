@@ -1,6 +1,6 @@
 //! Opening the log and appending to it.
 
-use std::{ops::Range, sync::Arc};
+use std::{io, ops::Range, sync::Arc};
 
 use vidalia_types::{Height, RegistryId};
 
@@ -213,6 +213,7 @@ impl BlockLog {
         if (should_sync || has_new_range) && !spans.is_empty() {
             let has_new_safety = spans.iter().any(|span| SAFETY_TAGS.contains(&span.tag));
             sync_segment(&*self.active.file, self.active.length, has_new_safety)?;
+            self.check_active_name()?;
             self.store_spans()?;
         }
         if has_new_range {
@@ -220,6 +221,24 @@ impl BlockLog {
         }
         self.is_poisoned = false;
         Ok(())
+    }
+
+    /// Fails if the next start would not find the synced records, because the active segment was
+    /// deleted, moved or replaced. A failed `open`, as for lack of descriptors, shows nothing.
+    fn check_active_name(&self) -> StorageResult<()> {
+        let name = format_active_name(self.active.number);
+        let Ok(file) = self.data.open_file(&name) else {
+            return Ok(());
+        };
+        if file.map(|file| file.get_length()).transpose()? == Some(self.active.length.into()) {
+            return Ok(());
+        }
+        let cause = io::Error::other("the file was deleted or replaced while it was in use");
+        Err(StorageError::from_io(
+            "sync",
+            self.active.file.get_name(),
+            cause,
+        ))
     }
 
     /// Moves `pending_spans` to the span file. The active segment must be durable.

@@ -100,7 +100,8 @@ pub(super) fn write_leaves(directory: &dyn FileSystem, leaves: &[BlockLeaf]) -> 
         }
         slots.push((location.record_offset, encode_slot(record, RECORD_BYTES)));
     }
-    (files.iter()).try_for_each(|(number, slots)| RECORD_FILES.write_slots(directory, *number, slots))
+    (files.iter())
+        .try_for_each(|(number, slots)| RECORD_FILES.write_slots(directory, *number, slots))
 }
 
 /// Returns the leaf of `height`, if `directory` has an intact one.

@@ -7,10 +7,11 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use vidalia_peers::Verdict;
 use vidalia_storage::{FileSystem, LogReader, StorageResult, ignore_corruption};
-use vidalia_types::{Block, Exclusions, Hash, Height, OperatorId};
+use vidalia_types::{Block, Exclusions, Hash, Height, OperatorId, is_frontier_height};
 
 use super::{
     ancestry::{ExpectedBlocks, Mismatch, compare_blocks},
+    anchor_survey::AnchorSurvey,
     blocks_tree::{UnconfirmedLeaves, add_missing_frontiers},
     event::{BackfillEvent, BlockEvent},
     gap::{Gap, update_gaps},
@@ -19,7 +20,6 @@ use super::{
     requirement::is_claim,
     selection::{Selection, find_due_gap},
     source::decode_list,
-    state_survey::StateSurvey,
     survey::{Context, Survey},
     unwritten_records::UnwrittenRecords,
 };
@@ -38,7 +38,7 @@ const TURN_BYTES: usize = 32 << 20;
 const TURN_MS: u64 = 10_000;
 /// Time for which a confirmation waits for the members beyond a quorum.
 const SURVEY_WAIT_MS: u64 = 5_000;
-/// Each signed state splits a gap. This bounds the gaps whose turns a faulty holder can prolong.
+/// Each proved anchor splits a gap. This bounds the gaps whose turns a faulty holder can prolong.
 const MAX_SPLIT_GAP_COUNT: usize = 4;
 
 enum Step {
@@ -58,7 +58,7 @@ enum Step {
         survey: Box<Survey<Hash>>,
     },
     /// Nobody has sent the highest block of a gap.
-    SurveyingStates(Box<StateSurvey>),
+    SurveyingAnchors(Box<AnchorSurvey>),
 }
 
 /// The work on the gap from `start` to before `anchor`. See `Selection`.
@@ -71,6 +71,8 @@ struct Turn {
     started_ms: u64,
     byte_count: usize,
     has_full_page: bool,
+    /// Set while no stored record would prove the lower blocks to the next turn.
+    needs_frontier: bool,
     /// Most heights of the next page.
     height_count: u64,
 }
@@ -204,7 +206,15 @@ impl BlockBackfill {
                 }
             }
             Step::Confirming { .. } => self.advance_confirmation(context),
-            Step::SurveyingStates(..) => self.advance_state_survey(context),
+            Step::SurveyingAnchors(ref mut survey) => {
+                if survey.poll_requests(context)
+                    && let Step::SurveyingAnchors(survey) =
+                        std::mem::replace(&mut self.step, Step::Working)
+                {
+                    let work = survey.into_verification(context, &self.exclusions);
+                    self.run_job(context, "verify_anchor", work);
+                }
+            }
             Step::Paused(_) | Step::Working => {}
         }
         let first_start = Height(if self.is_pruning { 2 } else { 1 });
@@ -234,26 +244,12 @@ impl BlockBackfill {
             lower_block: turn.lower_block.take(),
             anchor: turn.anchor.clone(),
         };
-        gap.state_survey_count += 1;
-        Step::SurveyingStates(Box::new(StateSurvey::new(
+        gap.anchor_survey_count += 1;
+        Step::SurveyingAnchors(Box::new(AnchorSurvey::new(
             context,
             selection,
-            gap.state_survey_count,
+            gap.anchor_survey_count,
         )))
-    }
-
-    fn advance_state_survey(&mut self, context: &mut Context) {
-        match std::mem::replace(&mut self.step, Step::Working) {
-            Step::SurveyingStates(survey) if survey.is_finished(context) => {
-                let work = survey.into_verification(context, &self.exclusions);
-                self.run_job(context, "verify_signed_state", work);
-            }
-            Step::SurveyingStates(mut survey) => {
-                survey.states.send_due_requests(context);
-                self.step = Step::SurveyingStates(survey);
-            }
-            _ => unreachable!("the step is a survey of states"),
-        }
     }
 
     fn start_step(&mut self, context: &mut Context) {
@@ -338,7 +334,9 @@ impl BlockBackfill {
             (false, false) => now_ms + RETRY_INTERVAL_MS,
             (false, true) => now_ms + DENIED_RETRY_INTERVAL_MS,
         };
-        self.turn = None;
+        if self.turn.take().is_some_and(|turn| turn.needs_frontier) {
+            self.records = UnwrittenRecords::default();
+        }
     }
 
     /// Handles the response `bytes` of `peer` for `Item::ExecutionHashes`.
@@ -348,10 +346,10 @@ impl BlockBackfill {
         }
     }
 
-    /// Handles the response `bytes` of `peer` for `Item::SignedState`.
-    pub(crate) fn handle_signed_state(&mut self, peer: OperatorId, item: Item, bytes: &[u8]) {
-        if let Step::SurveyingStates(survey) = &mut self.step {
-            (survey.states).record_response(peer, item, decode_list(bytes).unwrap_or_default());
+    /// Handles the response `bytes` of `peer` for an item of the `AnchorSurvey`.
+    pub(crate) fn handle_anchor(&mut self, peer: OperatorId, item: Item, bytes: &[u8]) {
+        if let Step::SurveyingAnchors(survey) = &mut self.step {
+            survey.record_response(peer, item, bytes);
         }
     }
 
@@ -440,15 +438,16 @@ impl BlockBackfill {
                 }
                 self.step = Step::Paused(context.now_ms + CHECK_INTERVAL_MS);
             }
-            BlockEvent::StateVerified(Some(verified)) => {
-                self.signed_state = Some(verified.1);
+            BlockEvent::AnchorVerified(Some(verified)) => {
+                self.signed_state = verified.1;
                 self.start_turn(context, Some(Box::new(verified.0)));
+                self.edit_turn().0.needs_frontier = self.signed_state.is_none();
             }
             BlockEvent::WriteDeferred(records) => {
                 self.records = records;
                 self.step = Step::Paused(context.now_ms + RETRY_INTERVAL_MS);
             }
-            BlockEvent::StateVerified(None) | BlockEvent::Written => {
+            BlockEvent::AnchorVerified(None) | BlockEvent::Written => {
                 self.step = Step::Paused(context.now_ms)
             }
         }
@@ -475,6 +474,7 @@ impl BlockBackfill {
             started_ms: context.now_ms.max(self.next_request_ms),
             byte_count: 0,
             has_full_page: false,
+            needs_frontier: false,
             height_count: self.pacer.get_height_count(),
         });
         let (turn, gap) = self.edit_turn();
@@ -603,12 +603,16 @@ impl BlockBackfill {
         (gap.requirement).record_page(context, turn.anchor.height);
         gap.deniers.clear();
         gap.has_former_provider |= context.former_source == Some(provider);
+        turn.needs_frontier &= page.anchor.height != turn.lowest
+            && !(page.anchor.height.0..turn.anchor.height.0)
+                .map(Height)
+                .any(is_frontier_height);
         turn.anchor = page.anchor;
         turn.byte_count += page.byte_count;
         turn.has_full_page |= is_full;
         if turn.anchor.height == turn.lowest
-            || turn.byte_count >= TURN_BYTES
-            || now_ms >= turn.started_ms + TURN_MS
+            || (!turn.needs_frontier
+                && (turn.byte_count >= TURN_BYTES || now_ms >= turn.started_ms + TURN_MS))
         {
             self.end_turn(context);
         }

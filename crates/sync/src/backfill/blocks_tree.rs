@@ -60,7 +60,7 @@ impl UnconfirmedLeaves {
 /// A trusted head of the blocks tree, and its leaves from some height on.
 #[derive(Clone)]
 pub(super) struct TrustedHead {
-    head: TreeHead,
+    pub(super) head: TreeHead,
     /// By descending height.
     last_leaves: Vec<Hash>,
 }

@@ -24,8 +24,8 @@ pub(crate) enum BlockEvent {
         /// Whether an unavailable archive has kept records from getting their frontiers.
         should_add_frontiers: bool,
     },
-    /// The part of a gap below a peer's signed state; `None` if that state is invalid.
-    StateVerified(Option<Box<(Selection, SignedState)>>),
+    /// The part of a gap below a proved record, or below this signed state; `None` without either.
+    AnchorVerified(Option<Box<(Selection, Option<SignedState>)>>),
     /// The page that a peer sent for an item; `None` if it is invalid.
     Verified(OperatorId, Item, Option<Box<Page>>),
     /// The valid page for an item, or else an `ExpectedBlock`, differs from a stored block.

@@ -20,8 +20,8 @@ pub(super) struct Gap {
     pub(super) deniers: BTreeSet<OperatorId>,
     /// Whether a former operator has sent a page since the last turn without any page.
     pub(super) has_former_provider: bool,
-    /// The number of surveys for signed states in this gap.
-    pub(super) state_survey_count: usize,
+    /// The number of surveys for an anchor in this gap.
+    pub(super) anchor_survey_count: usize,
 }
 
 impl Gap {
@@ -62,7 +62,7 @@ pub(super) fn update_gaps(
             next_turn_ms: 0,
             deniers: BTreeSet::new(),
             has_former_provider: false,
-            state_survey_count: 0,
+            anchor_survey_count: 0,
         });
         if std::mem::replace(&mut gap.requirement.stored_end, end) != end {
             gap.deniers.clear();

@@ -1,6 +1,7 @@
 //! Fills the gaps of the local history: blocks with their execution records, and checkpoints.
 
 mod ancestry;
+mod anchor_survey;
 mod blocks;
 mod blocks_tree;
 mod checkpoint_survey;
@@ -14,7 +15,6 @@ mod page;
 mod requirement;
 mod selection;
 mod source;
-mod state_survey;
 mod survey;
 mod unwritten_records;
 
@@ -25,7 +25,7 @@ pub(crate) use event::BackfillEvent;
 pub(crate) use former_sources::FormerSources;
 pub(crate) use lost_checkpoints::may_be_lost;
 pub(crate) use source::{
-    decode_list, read_checkpoints, read_execution_hashes, read_history_start, read_page,
-    read_retained_heights, read_retained_periods,
+    decode_list, read_checkpoints, read_execution_hashes, read_history_end, read_history_start,
+    read_page, read_retained_heights, read_retained_periods,
 };
 pub(crate) use survey::{Context, Survey};

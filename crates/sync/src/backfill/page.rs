@@ -10,7 +10,7 @@ use vidalia_merkle::Frontier;
 use vidalia_storage::{FileSystem, LogReader, Record, StorageResult, ignore_corruption};
 use vidalia_types::{
     Batch, Block, ExecutionRecord, FRONTIER_INTERVAL, Hash, Height, ParsedBatch, QuorumCertificate,
-    RegistryId, ResultDetail, ResultDetails, Signature, StateRoot, StateSummary,
+    RegistryId, ResultDetail, ResultDetails, Signature, StateRoot, StateSummary, TreeHead,
     is_frontier_height,
 };
 
@@ -19,14 +19,14 @@ use super::{
     blocks_tree::{TrustedHead, read_intact_execution},
     source::{HistoryEntry, MIN_PAGE_BYTES, decode_list, hash_execution},
 };
-use crate::SignedState;
+use crate::{SignedState, ancestry::RecordProof};
 
 /// What the trusted records from `height` on say about the history below.
 #[derive(Clone)]
 pub(crate) struct Anchor {
     pub(super) height: Height,
     registry_id: RegistryId,
-    /// `None` above a signed state, where only `blocks_head` proves the hash of the block.
+    /// `None` above a signed state or at a proved record, where only `blocks_head` proves the hash of the block.
     parent: Option<Arc<QuorumCertificate>>,
     parent_state_root: StateRoot,
     /// `None` among records of log format 1 that have no frontier.
@@ -53,6 +53,24 @@ impl Anchor {
             parent_state_root: summary.compute_root(),
             blocks_head: Some(TrustedHead::new(summary.blocks)),
         }
+    }
+
+    pub(super) fn get_blocks_head(&self) -> Option<TreeHead> {
+        self.blocks_head.as_ref().map(|trusted| trusted.head)
+    }
+
+    /// Returns the anchor at `height`, if `proof` shows its record in the trusted blocks tree.
+    pub(super) fn lower_to_record(&self, height: Height, proof: &RecordProof) -> Option<Self> {
+        let tree = (self.get_blocks_head()).filter(|tree| proof.verify_path(height, tree))?;
+        Some(Self {
+            height,
+            registry_id: self.registry_id,
+            parent: None,
+            parent_state_root: proof.record.parent_state_root,
+            blocks_head: Some(TrustedHead::new(
+                proof.find_frontier(tree.size)?.compute_head(),
+            )),
+        })
     }
 
     /// Returns the anchor at `height`, once `log` has executed up to the next frontier.

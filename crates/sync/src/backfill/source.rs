@@ -119,6 +119,13 @@ pub(crate) fn read_history_start(log: &LogReader, end: Height) -> Option<Vec<u8>
     (log.get_last_height() > Height(0)).then(|| encode(&vec![find_history_start(log, end)]))
 }
 
+/// Returns the response for `Item::HistoryEnd(end)`.
+pub(crate) fn read_history_end(log: &LogReader, end: Height) -> Vec<u8> {
+    let end = end.min(log.get_executed_height().get_next());
+    let gap = (log.list_gaps().into_iter()).find(|gap| gap.start < end && end <= gap.end);
+    encode(&vec![gap.map_or(end, |gap| gap.start)])
+}
+
 /// Returns the response for `Item::RetainedHeights(end)`. It fails while the archive is unavailable.
 pub(crate) fn read_retained_heights(
     log: &LogReader,

@@ -122,7 +122,7 @@ impl<T> Survey<T> {
     }
 
     /// Returns whether all peers have responded, or a quorum has and `wait_ms` have passed.
-    pub(super) fn is_finished(&self, context: &Context, wait_ms: u64) -> bool {
+    pub(crate) fn is_finished(&self, context: &Context, wait_ms: u64) -> bool {
         (self.has_all_responses(context) && self.find_awaited_former_source().is_none())
             || (self.responses.count_members().has_quorum()
                 && context.now_ms >= self.started_ms + wait_ms)

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use vidalia_peers::{FetchLimits, Fetcher, Verdict};
 use vidalia_types::{
-    Block, BlockHash, Committee, Height, OperatorId, QuorumCertificate, RegistryId,
+    Block, BlockHash, Committee, Height, OperatorId, QuorumCertificate, RegistryId, RestartId,
 };
 
 use super::{
@@ -62,8 +62,8 @@ pub(super) struct BlockFetcher {
     limits: CatchUpLimits,
     pub(super) fetcher: Fetcher<PageId>,
     anchors: BTreeMap<Height, Anchor>,
-    /// Up to this height only anchors are trusted, and no certificate.
-    trusted_height: Height,
+    /// The earliest consensus epoch whose certificates the caller accepts, if it accepts any.
+    min_id: Option<RestartId>,
     sources: BTreeMap<OperatorId, Source>,
     /// The committed height while a peer is ahead, and the time from which blocks are requested.
     stall: Option<(Height, u64)>,
@@ -82,20 +82,23 @@ impl BlockFetcher {
             limits,
             fetcher: Fetcher::new(FETCH_LIMITS, committee, operator, seed),
             anchors: BTreeMap::new(),
-            trusted_height: Height(0),
+            min_id: Some(RestartId::default()),
             sources: BTreeMap::new(),
             stall: None,
             next_poll_ms: 0,
         }
     }
 
-    pub(super) fn require_block(&mut self, height: Height, hash: BlockHash) {
-        self.anchors
-            .remove(&std::mem::replace(&mut self.trusted_height, height));
-        self.add_anchor(height, hash, None);
+    pub(super) fn set_min_id(&mut self, min_id: Option<RestartId>) {
+        self.min_id = min_id;
     }
 
-    fn add_anchor(
+    pub(super) fn clear_anchors(&mut self) {
+        self.anchors.clear();
+        self.sources.clear();
+    }
+
+    pub(super) fn add_anchor(
         &mut self,
         height: Height,
         hash: BlockHash,
@@ -142,7 +145,7 @@ impl BlockFetcher {
         self.stall = is_peer_ahead.then(|| stall.unwrap_or((committed, now_ms + LEADER_DELAY_MS)));
         let honest_height = claims.find_honest_height(now_ms);
         let page_end = Height(committed.0 + self.limits.min_page_blocks);
-        let is_due = committed >= self.trusted_height
+        let is_due = self.min_id.is_some()
             && (honest_height > page_end || self.stall.is_some_and(|(_, due_ms)| now_ms >= due_ms));
         let is_source = |peer, last: &PageId| {
             let source = self.sources.get(&peer).copied().unwrap_or_default();
@@ -155,7 +158,17 @@ impl BlockFetcher {
             let known_height = honest_height.max(claims.get_height(now_ms, *peer));
             self.sources.entry(*peer).or_default().expected_height = known_height.min(page_end);
         }
-        let build_request = |(peer, last)| (peer, Request::Blocks { first, last });
+        let min_id = self.min_id.unwrap_or_default();
+        let build_request = |(peer, last)| {
+            (
+                peer,
+                Request::Blocks {
+                    first,
+                    last,
+                    min_id,
+                },
+            )
+        };
         requests.into_iter().map(build_request).collect()
     }
 

@@ -4,7 +4,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vidalia_consensus::CommittedBlock;
 use vidalia_types::{
-    Batch, BlockHash, Committee, Height, Job, OperatorId, QuorumCertificate, RegistryId,
+    Batch, BlockHash, Committee, Height, Job, OperatorId, QuorumCertificate, RegistryId, RestartId,
 };
 
 use super::{
@@ -53,10 +53,19 @@ impl CatchUpClient {
         self.batches.fetcher.set_committee(committee, self.operator);
     }
 
-    /// Accepts, up to `height`, only the block `hash` and its ancestors, whatever is certified.
-    /// It replaces the block of an earlier call.
+    /// Fetches the committed block `hash` at `height` and its ancestors without a certificate.
     pub fn require_block(&mut self, height: Height, hash: BlockHash) {
-        self.blocks.require_block(height, hash);
+        self.blocks.add_anchor(height, hash, None);
+    }
+
+    /// Forgets the blocks that are known to be committed, because a restart may have abandoned them.
+    pub fn clear_required_blocks(&mut self) {
+        self.blocks.clear_anchors();
+    }
+
+    /// Requests certificates from `min_id` on, or none without it. See `Request::Blocks`.
+    pub fn set_min_id(&mut self, min_id: Option<RestartId>) {
+        self.blocks.set_min_id(min_id);
     }
 
     /// Records that `peer`, which need not be a member, claims to have committed `height`.
@@ -80,7 +89,7 @@ impl CatchUpClient {
     }
 
     /// Checks `page`, which `peer` sent for the request with `last`, and returns it if consensus
-    /// can commit it after `committed`. `verify_certificate` checks signatures of the current epoch.
+    /// can commit it after `committed`. `verify_certificate` checks the signatures of a quorum.
     pub fn handle_page(
         &mut self,
         now_ms: u64,

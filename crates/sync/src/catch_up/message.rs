@@ -3,14 +3,19 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vidalia_types::{Batch, Block, Channel, Height, QuorumCertificate};
+use vidalia_types::{Batch, Block, Channel, Height, QuorumCertificate, RestartId};
 
 /// A request for committed data.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Request {
     /// Asks for the blocks from `first` to `last` or, without `last`, to a block that has a commit
     /// certificate. If they exceed one page, the response holds the highest ones.
-    Blocks { first: Height, last: Option<Height> },
+    /// That block is a final one of the epoch of `min_id`, or is from `min_id` on.
+    Blocks {
+        first: Height,
+        last: Option<Height>,
+        min_id: RestartId,
+    },
     /// Asks for the batches at `indices` of the block at `height`.
     Batches { height: Height, indices: Vec<u16> },
 }

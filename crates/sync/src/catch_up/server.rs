@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use vidalia_consensus::CommittedBlock;
 use vidalia_storage::{LogReader, StorageResult, ignore_corruption};
-use vidalia_types::{Batch, Block, Height, Job, Queue, QuorumCertificate};
+use vidalia_types::{Batch, Block, Height, Job, Queue, QuorumCertificate, RestartId};
 
 use super::{
     limits::CatchUpLimits,
@@ -51,14 +51,19 @@ impl CatchUpServer {
         let mut reader = Reader {
             log: self.log.clone(),
             limits: self.limits,
+            last_height: self.get_last_height(),
             unlogged: self.unlogged.clone(),
             read_bytes: 0,
         };
         Job::new(queue, "serve_history", move || {
             let reply = match request {
-                Request::Blocks { first, last } => Message::Blocks {
+                Request::Blocks {
+                    first,
                     last,
-                    page: Box::new(reader.read_page(first, last)?.unwrap_or_default()),
+                    min_id,
+                } => Message::Blocks {
+                    last,
+                    page: Box::new(reader.read_page(first, last, min_id)?.unwrap_or_default()),
                 },
                 Request::Batches { height, indices } => Message::Batches {
                     height,
@@ -74,6 +79,7 @@ struct Reader {
     log: LogReader,
     limits: CatchUpLimits,
     unlogged: BTreeMap<Height, Arc<CommittedBlock>>,
+    last_height: Height,
     read_bytes: usize,
 }
 
@@ -93,9 +99,29 @@ impl Reader {
         Ok(entry)
     }
 
+    /// Returns the lowest height from `first` on whose block is from `min_id` on, or ends its epoch.
+    fn find_min_height(&mut self, first: Height, min_id: RestartId) -> StorageResult<Height> {
+        let (mut heights, mut height) = (first.0..self.last_height.0 + 1, first.0);
+        while !heights.is_empty() {
+            let id = self
+                .read_block(Height(height))?
+                .map(|(block, _)| match block.is_final {
+                    true => RestartId::from_epoch_end(block.epoch),
+                    false => block.get_restart_id(),
+                });
+            match id.is_some_and(|id| id < min_id) {
+                true => heights.start = height + 1,
+                false => heights.end = height,
+            }
+            height = heights.start.midpoint(heights.end);
+        }
+        Ok(Height(heights.start))
+    }
+
     /// Returns the height of the certified block that ends the page from `first`. It is beyond
     /// the largest page only if no block before it has a certificate.
-    fn find_page_end(&mut self, first: Height) -> StorageResult<Option<Height>> {
+    fn find_page_end(&mut self, first: Height, min_id: RestartId) -> StorageResult<Option<Height>> {
+        let first = self.find_min_height(first, min_id)?;
         let (mut end, mut is_end_restart) = (None, false);
         for (block_count, height) in (1..).zip((first.0..=u64::MAX).map(Height)) {
             let Some((block, certificate)) = self.read_block(height)? else {
@@ -122,8 +148,10 @@ impl Reader {
         &mut self,
         first: Height,
         last: Option<Height>,
+        min_id: RestartId,
     ) -> StorageResult<Option<BlockPage>> {
-        let Some(last) = last.map_or_else(|| self.find_page_end(first), |last| Ok(Some(last)))?
+        let Some(last) =
+            last.map_or_else(|| self.find_page_end(first, min_id), |last| Ok(Some(last)))?
         else {
             return Ok(None);
         };

@@ -155,8 +155,12 @@ impl Network {
         } else {
             Fault::None
         };
-        if let (Fault::DistantCertificates, Request::Blocks { first, last: None }) =
-            (fault, &mut request)
+        if let (
+            Fault::DistantCertificates,
+            Request::Blocks {
+                first, last: None, ..
+            },
+        ) = (fault, &mut request)
         {
             *first = Height(self.chain.len() as u64 - LIMITS.max_page_blocks + 1);
         }
@@ -297,6 +301,7 @@ fn refuse_certified_fork_below_required_block() {
     for seed in 0..20 {
         let mut network = Network::new(&[1; 40], 7, Fault::Fork, seed);
         let last = network.chain.last().unwrap();
+        network.client.set_min_id(None);
         network.client.require_block(last.block.height, last.hash);
         network.fetch_chain();
     }
@@ -329,6 +334,7 @@ fn end_page_at_restart_block_only_if_no_later_block_has_a_certificate() {
         let request = Request::Blocks {
             first: Height(1),
             last: None,
+            min_id: RestartId::default(),
         };
         let job = create_server(&chain).build_job(Queue::Transfer, request);
         let (Message::Blocks { page, .. }, _) = job.run().unwrap() else {

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vidalia_crypto::Bls;
+use vidalia_guard::RestartBound;
 use vidalia_ledger::LedgerResult;
 use vidalia_storage::TermsChunk;
 use vidalia_sync::*;
@@ -13,6 +14,13 @@ use vidalia_types::*;
 use crate::source::{Disk, OPERATOR_COUNT, Source};
 
 pub const CLIENT: OperatorId = OperatorId(0);
+pub const BOUND_WITHOUT_RESTARTS: RestartBound = RestartBound {
+    min_id: RestartId {
+        epoch: Epoch(0),
+        number: 0,
+    },
+    committee_epoch: Epoch(u32::MAX),
+};
 const TICK_MS: u64 = 5;
 const ONE_WAY_DELAY_MS: u64 = 20;
 
@@ -152,7 +160,7 @@ impl Network {
         self.is_finished = false;
         let peers = (0..OPERATOR_COUNT).map(OperatorId).collect();
         let (context, scheme, seed) = (disk.context.clone(), Arc::new(Bls), self.rng.random());
-        SyncClient::new(
+        let mut client = SyncClient::new(
             self.now,
             context,
             scheme,
@@ -161,7 +169,9 @@ impl Network {
             group_key,
             Height(min_height),
             seed,
-        )
+        );
+        client.set_restart_bound(Some(BOUND_WITHOUT_RESTARTS));
+        client
     }
 
     fn schedule_event(&mut self, delay_ms: u64, event: Event) {

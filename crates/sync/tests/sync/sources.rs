@@ -107,51 +107,6 @@ fn finish_although_former_members_agree_on_a_snapshot_that_they_withhold() {
     source.check_rebuilt_disk(&disk);
 }
 
-fn start_newcomer(network: &Network, disk: &Disk) -> SyncClient {
-    vidalia_sync::SyncClient::new(
-        network.now,
-        disk.context.clone(),
-        std::sync::Arc::new(vidalia_crypto::Bls),
-        OperatorId(100),
-        network.servers.keys().copied().collect(),
-        Some(get_group_key()),
-        Default::default(),
-        [0; 32],
-    )
-}
-
-/// Nine members offer the snapshot, and the other 21 configured peers are newcomers.
-#[test]
-fn take_unapproved_snapshot_although_many_newcomers_are_listed() {
-    let (source, disk) = (Source::create_with_snapshot(), Disk::create_empty());
-    let mut network = Network::new(&source, &[], 0);
-    let newcomers = (101..122).map(|id| (OperatorId(id), (create_server(&source, 1), Offline)));
-    network.servers.extend(newcomers);
-    let mut client = start_newcomer(&network, &disk);
-    network.run_for(&mut client, 60_000);
-    assert!(network.is_finished);
-}
-
-/// That snapshot may be one that a restart has declared lost.
-#[test]
-fn take_no_snapshot_of_one_peer_that_precedes_the_own_approval() {
-    for is_approved_later in [false, true] {
-        let (mut source, disk) = (Source::create_with_snapshot(), Disk::create_empty());
-        let mut network = Network::new(&source, &[Offline; 8], 0);
-        let mut client = start_newcomer(&network, &disk);
-        network.run_for(&mut client, 60_000);
-        assert!(!network.is_finished);
-        if is_approved_later {
-            source.replace_operator(1, 100);
-            source.write_snapshot();
-        } else {
-            (network.servers.values_mut()).for_each(|(_, behavior)| *behavior = Honest);
-        }
-        network.run_until(&mut client, |network, _| network.is_finished);
-        source.check_rebuilt_disk(&disk);
-    }
-}
-
 fn read_files(disk: &Disk) -> BTreeMap<String, Vec<u8>> {
     let read_file = |name: String| {
         let bytes = disk

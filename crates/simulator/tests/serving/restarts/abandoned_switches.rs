@@ -192,7 +192,6 @@ fn pass_restart_by_a_snapshot_after_signing_the_handover_that_it_abandons() -> R
 }
 
 #[test]
-#[should_panic(expected = "known issue: an absent operator follows lost blocks")]
 fn follow_no_lost_block_after_an_absence() {
     let scenario = build_idle_scenario(0, 7);
     let mut cluster = Cluster::open(&scenario).unwrap();
@@ -215,8 +214,10 @@ fn follow_no_lost_block_after_an_absence() {
     assert!(faulty_height > file.document.base_height);
     assert!(
         absent_height <= file.document.base_height,
-        "known issue: an absent operator follows lost blocks"
+        "an absent operator follows lost blocks"
     );
+    start_operators(&mut cluster, &endorsers).unwrap();
+    run_until_signing(&mut cluster, &(&endorsers | &[absent].into())).unwrap();
 }
 
 /// Loses all newcomers of a ready switch, and applies a restart document before or after that.

@@ -79,8 +79,8 @@ fn declare_loss_and_ignore_the_holder_of_the_lost_blocks_when_it_returns() -> Re
     Ok(())
 }
 
-#[test]
-fn halt_holder_of_lost_blocks_that_passes_the_restart_by_a_snapshot() -> Result<(), Violation> {
+/// Returns how often the holder has replaced its state before it halts.
+fn halt_holder_by_a_snapshot(are_records_kept: bool) -> Result<u64, Violation> {
     let scenario = build_idle_scenario(0, 4);
     let (mut cluster, restored, holder) = (
         Cluster::open(&scenario)?,
@@ -92,24 +92,33 @@ fn halt_holder_of_lost_blocks_that_passes_the_restart_by_a_snapshot() -> Result<
     halt_by_restoring(&mut cluster, backups)?;
     cluster.restart_registry(&restored)?;
     start_operators(&mut cluster, &restored)?;
-    cluster.run_for(60_000)?;
-    cluster.set_filter(|envelope| match envelope.message {
+    cluster.run_for(120_000)?;
+    cluster.set_filter(move |envelope| match envelope.message {
         Message::CatchUp(_) => Delivery::Drop,
-        _ => Delivery::Deliver,
+        _ if are_records_kept => Delivery::Deliver,
+        _ => ancestry::deny_record_proofs(envelope),
     });
     cluster.mark_byzantine(holder);
     cluster.start_operator(holder)?;
     cluster.run_until(30_000, |cluster| {
         has_restriction(cluster, holder, Restriction::ConflictingChain)
     })?;
-    assert_eq!(
-        cluster
-            .get_frontend(holder)
-            .unwrap()
-            .get_status()
-            .rebuild_count,
-        1
-    );
+    Ok(cluster
+        .get_frontend(holder)
+        .unwrap()
+        .get_status()
+        .rebuild_count)
+}
+
+#[test]
+fn halt_holder_of_lost_blocks_before_a_snapshot_replaces_its_state() -> Result<(), Violation> {
+    assert_eq!(halt_holder_by_a_snapshot(true)?, 0);
+    Ok(())
+}
+
+#[test]
+fn halt_holder_of_lost_blocks_that_passes_the_restart_by_a_snapshot() -> Result<(), Violation> {
+    assert_eq!(halt_holder_by_a_snapshot(false)?, 1);
     Ok(())
 }
 
@@ -362,7 +371,7 @@ fn backfill_no_checkpoint_of_lost_blocks_below_the_base() -> Result<(), Violatio
 }
 
 #[test]
-fn halt_at_a_snapshot_of_lost_blocks_after_endorsing_a_later_document() -> Result<(), Violation> {
+fn install_no_snapshot_of_lost_blocks_after_endorsing_a_later_document() -> Result<(), Violation> {
     let scenario = build_idle_scenario(0, 4);
     let mut cluster = Cluster::open(&scenario)?;
     let (restored, holder) = (list_operators(0..3), OperatorId(3));
@@ -377,11 +386,8 @@ fn halt_at_a_snapshot_of_lost_blocks_after_endorsing_a_later_document() -> Resul
     start_operators(&mut cluster, &[OBSERVER, holder].into())?;
     cluster.run_for(15_000)?;
     let status = cluster.get_frontend(OBSERVER).unwrap().get_status();
-    assert!(status.height > file.document.base_height);
-    assert_eq!(
-        status.restrictions.get_restrictions(),
-        [Restriction::ConflictingChain]
-    );
+    assert_eq!(status.state_root, None);
+    assert!(has_restriction(&cluster, OBSERVER, Restriction::Syncing));
     Ok(())
 }
 
@@ -415,9 +421,8 @@ fn declare_loss_if_the_signed_block_files_were_deleted() -> Result<(), Violation
     run_until_signing(&mut cluster, &all)
 }
 
-/// Declares a fork from below the base lost, and sends the proof of its halt to an absent operator
-/// before that has fetched the restart block.
-fn check_halt_proof_of_lost_fork(should_apply_document: bool) -> Result<(), Violation> {
+/// Declares a fork from below the base lost, while one operator is absent.
+fn resume_after_lost_fork(should_apply_document: bool) -> Result<(), Violation> {
     let scenario = build_idle_scenario(0, 4);
     let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
     let (quorum, absent) = (list_operators(0..3), OperatorId(3));
@@ -433,7 +438,6 @@ fn check_halt_proof_of_lost_fork(should_apply_document: bool) -> Result<(), Viol
     cluster.run_for(6_000)?;
     start_operators(&mut cluster, &quorum)?;
     cluster.run_for(12_000)?;
-    let proof = super::time_reset_restarts::fetch_halt_proof(&mut cluster, OperatorId(1))?;
     stop_operators(&mut cluster, &quorum);
     halt_after_restore(&mut cluster, &quorum, later_backups)?;
     let (file, endorsements) = cluster.restart_registry(&quorum)?;
@@ -442,25 +446,15 @@ fn check_halt_proof_of_lost_fork(should_apply_document: bool) -> Result<(), Viol
     }
     cluster.start_operator(absent)?;
     cluster.run_for(1_000)?;
-    let (from, message) = (OperatorId(1), proof);
-    cluster.deliver_input(3, vidalia_replica::Input::Message { from, message })?;
-    cluster.run_for(500)?;
-    assert_eq!(
-        has_restriction(&cluster, absent, Restriction::ConflictingChain),
-        !should_apply_document
-    );
     start_operators(&mut cluster, &quorum)?;
     run_until_signing(&mut cluster, &all)
 }
 
 #[test]
-fn ignore_halt_proof_of_a_lost_fork_after_applying_the_document() -> Result<(), Violation> {
-    check_halt_proof_of_lost_fork(true)
-}
-
-#[test]
-fn resume_after_halt_proof_of_a_lost_fork_without_the_document() -> Result<(), Violation> {
-    check_halt_proof_of_lost_fork(false)
+fn resume_absent_operator_after_a_lost_fork_with_or_without_the_document() -> Result<(), Violation>
+{
+    resume_after_lost_fork(true)?;
+    resume_after_lost_fork(false)
 }
 
 #[test]

@@ -1,18 +1,16 @@
-//! Newcomers to which a faulty member gives a snapshot that a restart has declared lost.
+//! Newcomers to which a faulty member offers a snapshot that a restart has declared lost.
 
 use vidalia_replica::Capability;
 
 use super::*;
 
 /// Starts `holder`, which has the lost blocks, and `newcomer`, which only `holder` accepts.
-fn install_lost_snapshot(
+fn offer_lost_snapshot(
     cluster: &mut Cluster,
     holder: OperatorId,
     newcomer: OperatorId,
 ) -> Result<(), Violation> {
     cluster.mark_byzantine(holder);
-    // The checker reads its state without regard to its restrictions.
-    cluster.mark_byzantine(newcomer);
     cluster.set_filter(move |envelope| {
         let operators = [envelope.from, envelope.to];
         match operators.contains(&holder) != operators.contains(&newcomer) {
@@ -25,16 +23,7 @@ fn install_lost_snapshot(
         .unwrap()
         .get_group_key();
     start_operators(cluster, &[holder, newcomer].into())?;
-    cluster.run_until(10_000, |cluster| cluster.get_governance(newcomer).is_some())?;
-    assert!(
-        cluster
-            .get_governance(newcomer)
-            .unwrap()
-            .get_exclusions()
-            .0
-            .is_empty()
-    );
-    for _ in 0..100 {
+    for _ in 0..200 {
         let status = cluster.get_frontend(newcomer).unwrap().get_status();
         assert_eq!(status.state_root, None);
         for capability in [
@@ -46,11 +35,7 @@ fn install_lost_snapshot(
         }
         cluster.run_for(100)?;
     }
-    assert!(has_restriction(
-        cluster,
-        newcomer,
-        Restriction::BlocksUnconfirmed
-    ));
+    assert!(cluster.get_governance(newcomer).is_none());
     cluster.stop_operator(holder);
     Ok(())
 }
@@ -76,9 +61,8 @@ fn check_replacement(
 }
 
 #[test]
-fn discard_snapshot_with_an_approval_that_is_declared_lost() -> Result<(), Violation> {
-    // The newcomer learns of the loss from a halt proof, from blocks, and from the members' heights.
-    for (lost_ms, is_halt_proof_sent) in [(15_000, true), (15_000, false), (400_000, false)] {
+fn refuse_snapshot_with_an_approval_that_is_declared_lost() -> Result<(), Violation> {
+    for lost_ms in [15_000, 400_000] {
         let scenario = build_idle_scenario(0, 4);
         let mut cluster = Cluster::open_with(&scenario, |genesis| {
             genesis.parameters.switch_deadline_ms = 600_000
@@ -97,11 +81,8 @@ fn discard_snapshot_with_an_approval_that_is_declared_lost() -> Result<(), Viola
         cluster.restart_registry(&restored)?;
         start_operators(&mut cluster, &restored)?;
         run_until_signing(&mut cluster, &restored)?;
-        install_lost_snapshot(&mut cluster, holder, newcomer)?;
-        cluster.set_filter(move |envelope| match envelope.message {
-            Message::Halt(_) if !is_halt_proof_sent => Delivery::Drop,
-            _ => Delivery::Deliver,
-        });
+        offer_lost_snapshot(&mut cluster, holder, newcomer)?;
+        cluster.set_filter(|_| Delivery::Deliver);
         check_replacement(&mut cluster, holder, newcomer)?;
     }
     Ok(())
@@ -109,7 +90,7 @@ fn discard_snapshot_with_an_approval_that_is_declared_lost() -> Result<(), Viola
 
 /// The lost snapshot has three members, so one holder counts as over a third of them.
 #[test]
-fn discard_lost_snapshot_of_a_smaller_committee() -> Result<(), Violation> {
+fn refuse_lost_snapshot_of_a_smaller_committee() -> Result<(), Violation> {
     let scenario = build_idle_scenario(0, 3);
     let (mut cluster, founders, holder) = (
         Cluster::open(&scenario)?,
@@ -129,10 +110,8 @@ fn discard_lost_snapshot_of_a_smaller_committee() -> Result<(), Violation> {
     cluster.stop_operator(holder);
     *cluster.get_disks(holder) = lost_disks;
     cluster.get_settings(holder).extra_peers = vec![cluster.load_secrets(newcomer).identity];
-    install_lost_snapshot(&mut cluster, holder, newcomer)?;
-    // Only the exclusions of the next snapshot show the loss.
+    offer_lost_snapshot(&mut cluster, holder, newcomer)?;
     cluster.set_filter(move |envelope| match envelope.message {
-        Message::Halt(_) => Delivery::Drop,
         Message::CatchUp(vidalia_sync::catch_up::Message::Request(
             vidalia_sync::catch_up::Request::Blocks { first, .. },
         )) if first.0 < 400 => Delivery::Drop,
@@ -141,8 +120,8 @@ fn discard_lost_snapshot_of_a_smaller_committee() -> Result<(), Violation> {
     check_replacement(&mut cluster, holder, newcomer)
 }
 
-/// Returns whether a newcomer halts whose first snapshot is of a lost fork that ends below the base.
-fn check_halt_after_short_lost_fork() -> Result<bool, Violation> {
+#[test]
+fn discard_snapshot_of_a_lost_fork_that_ends_below_the_base() -> Result<(), Violation> {
     let scenario = build_idle_scenario(0, 4);
     let mut cluster = Cluster::open_with(&scenario, |genesis| {
         genesis.parameters.switch_deadline_ms = 600_000
@@ -181,9 +160,7 @@ fn check_halt_after_short_lost_fork() -> Result<bool, Violation> {
     start_operators(&mut cluster, &restored)?;
     run_until_signing(&mut cluster, &restored)?;
     cluster.run_for(30_000)?;
-    install_lost_snapshot(&mut cluster, holder, newcomer)?;
-    let log = cluster.get_frontend(newcomer).unwrap().get_log();
-    assert!(log.get_executed_height() < file.document.base_height);
+    offer_lost_snapshot(&mut cluster, holder, newcomer)?;
     // The members answer as if they had pruned the blocks up to the base.
     cluster.set_filter(move |envelope| match envelope.message {
         Message::CatchUp(vidalia_sync::catch_up::Message::Request(
@@ -191,24 +168,12 @@ fn check_halt_after_short_lost_fork() -> Result<bool, Violation> {
         )) if *first <= file.document.base_height => Delivery::Drop,
         _ => Delivery::Deliver,
     });
-    let result = check_replacement(&mut cluster, holder, newcomer);
-    match has_restriction(&cluster, newcomer, Restriction::ConflictingChain) {
-        true => Ok(true),
-        false => result.map(|()| false),
-    }
+    check_replacement(&mut cluster, holder, newcomer)
 }
 
+/// The clock of the newcomer is at the end of the lost blocks.
 #[test]
-#[should_panic(expected = "known issue: a lost fork below the base halts a newcomer")]
-fn discard_snapshot_of_a_lost_fork_that_ends_below_the_base() {
-    assert!(
-        !check_halt_after_short_lost_fork().unwrap(),
-        "known issue: a lost fork below the base halts a newcomer"
-    );
-}
-
-/// Returns whether a newcomer whose clock is at the end of the lost blocks reports their state.
-fn check_lost_root_with_slow_clock() -> Result<bool, Violation> {
+fn confirm_no_lost_snapshot_by_a_slow_clock() -> Result<(), Violation> {
     let scenario = build_idle_scenario(0, 4);
     let mut cluster = Cluster::open_with(&scenario, |genesis| {
         genesis.parameters.switch_deadline_ms = 600_000
@@ -224,20 +189,12 @@ fn check_lost_root_with_slow_clock() -> Result<bool, Violation> {
     cluster.restart_registry(&restored)?;
     start_operators(&mut cluster, &restored)?;
     run_until_signing(&mut cluster, &restored)?;
-    install_lost_snapshot(&mut cluster, OperatorId(3), newcomer)?;
+    offer_lost_snapshot(&mut cluster, OperatorId(3), newcomer)?;
     cluster.start_operator(OperatorId(3))?;
     cluster.set_clock_error(newcomer, lost_at_ms as i64 - cluster.get_unix_ms() as i64);
     cluster.restart_with_clock_error(newcomer)?;
     cluster.run_for(10_000)?;
     let status = cluster.get_frontend(newcomer).unwrap().get_status();
-    Ok(status.state_root.is_some())
-}
-
-#[test]
-#[should_panic(expected = "known issue: a slow clock confirms a lost snapshot")]
-fn confirm_no_lost_snapshot_by_a_slow_clock() {
-    assert!(
-        !check_lost_root_with_slow_clock().unwrap(),
-        "known issue: a slow clock confirms a lost snapshot"
-    );
+    assert_eq!(status.state_root, None);
+    Ok(())
 }

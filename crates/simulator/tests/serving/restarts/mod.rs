@@ -8,6 +8,7 @@ mod corrupt_files;
 mod final_bases;
 mod incomplete_copies;
 mod loss_restarts;
+mod lost_blocks;
 mod lost_snapshots;
 mod superseded_restarts;
 mod time_reset_restarts;

@@ -146,7 +146,7 @@ fn follow_document_together_while_the_faulty_endorsers_are_silent() -> Result<()
 }
 
 #[test]
-fn remove_stored_exclusion_of_a_superseded_document() -> Result<(), Violation> {
+fn sign_periods_that_only_a_superseded_document_excludes() -> Result<(), Violation> {
     let scenario = build_idle_scenario(0, 4);
     let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
     halt_by_wiping(&mut cluster, &all, 2)?;
@@ -175,13 +175,5 @@ fn remove_stored_exclusion_of_a_superseded_document() -> Result<(), Violation> {
         proof.unwrap().checkpoint.period
     });
     assert!(periods[0].get_next() >= periods[1], "{periods:?}");
-    let stored: Option<(vidalia_types::RegistryId, vidalia_types::Exclusions)> =
-        vidalia_storage::read_atomic_file(
-            &cluster.get_disks(OBSERVER).secrets,
-            "exclusions.public",
-            1,
-        )
-        .unwrap();
-    assert_eq!(stored.unwrap().1.0, []);
     Ok(())
 }

@@ -1,8 +1,5 @@
 //! Restart documents that reset the block time.
 
-use vidalia_replica::{HaltMessage, Input};
-use vidalia_simulator::DisturbanceKind;
-
 use super::*;
 
 const FUTURE_MS: u64 = 420_000;
@@ -192,94 +189,4 @@ fn refuse_to_draft_document_that_cannot_end_a_halt_by_future_periods() -> Result
     start_operators(&mut cluster, &all)?;
     cluster.run_for(resume_ms - cluster.get_unix_ms())?;
     run_until_signing(&mut cluster, &all)
-}
-
-/// Returns the answer of the observer to a request of `requester` for its last halt.
-pub(super) fn fetch_halt_proof(
-    cluster: &mut Cluster,
-    requester: OperatorId,
-) -> Result<Message, Violation> {
-    let proof = Arc::new(OnceLock::new());
-    let recorded_proof = proof.clone();
-    cluster.set_filter(move |envelope| {
-        if let Message::Halt(HaltMessage::Proof(_)) = envelope.message {
-            recorded_proof.get_or_init(|| envelope.message.clone());
-        }
-        Delivery::Deliver
-    });
-    let message = Message::Halt(HaltMessage::Request(Height(u64::MAX)));
-    cluster.inject_message(requester, Recipient::Operator(OBSERVER), &message)?;
-    cluster.run_until(2_000, |_| proof.get().is_some())?;
-    Ok(proof.get().unwrap().clone())
-}
-
-#[test]
-fn ignore_halt_proof_of_a_reset_jump_during_replay() -> Result<(), Violation> {
-    let mut scenario = build_idle_scenario(0, 4);
-    // Slow jobs extend the replay over several ticks, at each of which the proof arrives.
-    let slow_jobs = DisturbanceKind::SlowJobs {
-        max_delay_ms: 1_000,
-    };
-    let replay_start_ms = 240_000;
-    scenario.add_disturbance(
-        &[OBSERVER].into(),
-        replay_start_ms,
-        replay_start_ms + 30_000,
-        slow_jobs,
-    );
-    let mut cluster = Cluster::open(&scenario)?;
-    let (all, from) = (list_operators(0..4), OperatorId(3));
-    let start_unix_ms = cluster.get_unix_ms();
-    cluster.start_with_future_clocks(&all, 2 * FUTURE_MS as i64)?;
-    cluster.run_for(10_000)?;
-    let proof = fetch_halt_proof(&mut cluster, from)?;
-    halt_by_correcting_clocks(&mut cluster, &all)?;
-    stop_operators(&mut cluster, &all);
-    cluster.restart_registry(&all)?;
-    start_operators(&mut cluster, &all)?;
-    run_until_signing(&mut cluster, &all)?;
-    // In a later epoch, `restart.public` no longer supplies the exclusion.
-    reshare_key(&mut cluster)?;
-    cluster.run_for(start_unix_ms + replay_start_ms - cluster.get_unix_ms())?;
-    for _ in 0..5 {
-        cluster.stop_operator(OBSERVER);
-        cluster.start_operator(OBSERVER)?;
-        cluster.run_until(40_000, |cluster| {
-            let message = proof.clone();
-            (cluster.deliver_input(0, Input::Message { from, message })).unwrap();
-            cluster.get_governance(OBSERVER).is_some()
-        })?;
-        cluster.run_for(500)?;
-        assert!(!has_restriction(
-            &cluster,
-            OBSERVER,
-            Restriction::ConflictingChain
-        ));
-    }
-    run_until_signing(&mut cluster, &all)
-}
-
-#[test]
-fn ignore_halt_proof_of_a_reset_jump_under_each_protocol_version() -> Result<(), Violation> {
-    for protocol_version in [ProtocolVersion::V1, ProtocolVersion::V2] {
-        let mut scenario = build_idle_scenario(0, 4);
-        scenario.setup.protocol_version = protocol_version;
-        let mut cluster = Cluster::open(&scenario)?;
-        let (all, from) = (list_operators(0..4), OperatorId(3));
-        cluster.start_with_future_clocks(&all, 2 * FUTURE_MS as i64)?;
-        cluster.run_for(10_000)?;
-        let proof = fetch_halt_proof(&mut cluster, from)?;
-        halt_by_correcting_clocks(&mut cluster, &all)?;
-        stop_operators(&mut cluster, &all);
-        cluster.upgrade_operators()?;
-        // The observer follows the restart without its document.
-        cluster.restart_registry(&list_operators(1..4))?;
-        start_operators(&mut cluster, &all)?;
-        for _ in 0..2_000 {
-            cluster.inject_message(from, Recipient::All, &proof)?;
-            cluster.run_for(50)?;
-        }
-        run_until_signing(&mut cluster, &all)?;
-    }
-    Ok(())
 }

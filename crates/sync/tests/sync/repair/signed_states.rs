@@ -77,15 +77,46 @@ fn fetch_blocks_only_below_a_state_that_the_group_has_signed() {
     }
 }
 
+/// Returns the log of an operator that has executed all blocks, and pruned those up to 128.
+fn build_pruned_log() -> LogReader {
+    let (source_log, mut log) = (SOURCE.0.log.get_reader(), Disk::create_empty().open_log());
+    for height in 1..=source_log.get_last_height().0 {
+        log.set_segment_blocks(if height == 129 { 128 } else { u64::MAX });
+        log.append(&read_records(&source_log, height), true)
+            .unwrap();
+    }
+    log.prune_below(Height(129)).unwrap();
+    assert_eq!(log.get_reader().get_first_height(), Height(129));
+    log.get_reader()
+}
+
 #[test]
-#[should_panic(expected = "known issue: nothing proves the blocks after the last signed state")]
 fn fetch_blocks_between_the_last_signed_state_and_those_that_all_have_pruned() {
-    let log = backfill_from_holder(103, &[SOURCE.1]);
-    assert!(log.read_block(Height(100)).unwrap().is_some());
-    assert!(
-        log.read_block(Height(102)).unwrap().is_some(),
-        "known issue: nothing proves the blocks after the last signed state"
-    );
+    let source = &SOURCE.0;
+    // The first holder also has the signed state, and a faulty one has only two blocks.
+    for (has_signed_state, has_faulty_holder) in [(true, false), (false, false), (false, true)] {
+        let (disk, log) = copy_source_disk(source, |height, _| height > 200);
+        let (_, mut client) = start_client(&disk, log.clone());
+        let mut network = Network::new(source, &[Honest; 9], 0);
+        serve_log(&mut network, 9, &build_pruned_log());
+        let short_log = copy_source_disk(source, |height, _| (101..103).contains(&height)).1;
+        serve_log(&mut network, 2 * usize::from(has_faulty_holder), &short_log);
+        let holder_disk = Disk::create_empty();
+        if has_signed_state {
+            SOURCE.1.write_file(&holder_disk.files).unwrap();
+        }
+        let holder = &mut network.servers.values_mut().next().unwrap().0;
+        holder.sync = vidalia_sync::SyncServer::new(holder_disk.context);
+        (holder.sync)
+            .set_log(copy_source_disk(source, |height, _| !(103..=128).contains(&height)).1);
+        network.run_for(&mut client, 180_000);
+        assert_eq!(log.list_gaps(), vec![Height(103)..Height(129)]);
+        for height in 1..=102 {
+            let [actual, expected] = [&log, &source.log.get_reader()]
+                .map(|log| log.read_execution(Height(height)).unwrap());
+            assert_eq!(actual, expected, "height {height}");
+        }
+    }
 }
 
 #[test]

@@ -10,8 +10,8 @@ use vidalia_consensus::{
 };
 use vidalia_governance::{CeremonyId, Change, GovernanceOperation, Proposal};
 use vidalia_ledger::{ChunkId, Section};
-use vidalia_replica::{HaltMessage, HaltProof, Message};
-use vidalia_sync::{self as sync, Item, Offer, catch_up};
+use vidalia_replica::Message;
+use vidalia_sync::{self as sync, Item, Offer, ProbeMessage, ProbeNonce, catch_up};
 use vidalia_types::{api::*, queries::SerialRange, *};
 
 use super::{check_samples, files::read_document};
@@ -116,7 +116,6 @@ fn encode_consensus_messages() -> Samples {
     let progress = Progress {
         view,
         committed_height: HEIGHT,
-        restart_number: 23,
         is_voting: true,
         held_sequences: vec![20],
         sent_ms: 21,
@@ -214,7 +213,7 @@ fn encode_signing_messages() -> Samples {
     encode_values("signing", &messages)
 }
 
-fn list_sync_items(height: Height, end: Height) -> [Item; 11] {
+fn list_sync_items(height: Height, end: Height) -> [Item; 14] {
     [
         Item::Manifest(ROOT),
         Item::Terms { start: 27, end: 28 },
@@ -235,6 +234,9 @@ fn list_sync_items(height: Height, end: Height) -> [Item; 11] {
         Item::RetainedPeriods(CHECKPOINT.period),
         Item::RetainedSignatures(end),
         Item::SignedState(end),
+        Item::StateClaim(end),
+        Item::HistoryEnd(end),
+        Item::RecordProof { height, last: end },
     ]
 }
 
@@ -268,6 +270,7 @@ fn encode_recovery_messages() -> Samples {
         catch_up::Message::Request(catch_up::Request::Blocks {
             first: height,
             last: Some(end),
+            min_id: RestartId::from_epoch_end(EPOCH),
         }),
         catch_up::Message::Blocks {
             last: Some(end),
@@ -294,18 +297,41 @@ fn encode_recovery_messages() -> Samples {
     .concat()
 }
 
-fn encode_halt_messages() -> Samples {
-    let proof = HaltProof {
-        checkpoint: CHECKPOINT,
-        state: read_document::<ReceiptProof>("receipt-proof.json").state,
+fn encode_probe_messages() -> Samples {
+    let nonce = ProbeNonce {
+        process_id: 34,
+        sent_ms: 35,
     };
-    encode_values(
-        "halt",
-        &[
-            HaltMessage::Request(HEIGHT),
-            HaltMessage::Proof(proof.into()),
-        ],
-    )
+    let report = vidalia_replica::ChainReport {
+        reached_id: RestartId::from_epoch(EPOCH),
+        endorsed_id: RestartId::from_epoch_end(EPOCH),
+        committed_hash: VOTE.block_hash,
+    };
+    let ReceiptProof {
+        checkpoint, state, ..
+    } = read_document("receipt-proof.json");
+    let proof = signed_history::CommitteeProof {
+        governance: LeafProof {
+            format_version: 1,
+            checkpoint,
+            state,
+            leaf: state.system,
+            path: vec![Hash([36; 32])],
+        },
+        leaf: ByteString(vec![37]),
+        path: Vec::new(),
+    };
+    let messages = [
+        ProbeMessage::Request(nonce),
+        ProbeMessage::Reply {
+            nonce,
+            epoch: EPOCH,
+            report,
+        },
+        ProbeMessage::CommitteeRequest,
+        ProbeMessage::Committee(proof.into()),
+    ];
+    encode_values("ancestry", &messages)
 }
 
 #[test]
@@ -343,7 +369,7 @@ fn encode_expected_peer_messages() {
             newest_version: vidalia_types::ProtocolVersion::V2,
             needs_reply: true,
         }),
-        Message::Halt(HaltMessage::Request(HEIGHT)),
+        Message::Ancestry(ProbeMessage::CommitteeRequest),
     ];
     let statements = [
         consensus::Statement::Vote(VOTE),
@@ -358,7 +384,7 @@ fn encode_expected_peer_messages() {
         encode_consensus_messages(),
         encode_signing_messages(),
         encode_recovery_messages(),
-        encode_halt_messages(),
+        encode_probe_messages(),
     ];
     check_samples("peer-messages.txt", &samples.concat());
 }

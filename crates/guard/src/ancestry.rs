@@ -1,0 +1,213 @@
+//! Decides which blocks and snapshots of peers an operator accepts (`docs/protocol/sync.md`).
+//!
+//! Blocks that a restart abandons keep valid certificates and group signatures. An operator that is
+//! not current therefore collects fresh reports, and accepts only data within the [`RestartBound`]
+//! of a quorum, or ancestors of such data.
+//!
+//! Invariant: an operator accepts no abandoned block of a restart that `f + 1` honest members had
+//! applied before they reported. That includes each restart under which a quorum has voted.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vidalia_types::{
+    BlockHash, Committee, Epoch, OperatorId, RestartId, get_fault_limit, get_quorum,
+};
+
+use crate::{ChainGuard, SignedBlock};
+
+/// What an operator answers to a probe.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub struct ChainReport {
+    /// The operator has reached this consensus epoch, and no restart after it.
+    pub reached_id: RestartId,
+    /// The last document that it has endorsed.
+    pub endorsed_id: RestartId,
+    /// Its last committed block.
+    pub committed_hash: BlockHash,
+}
+
+/// The consensus epochs in which a valid certificate or group signature is proof enough.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RestartBound {
+    pub min_id: RestartId,
+    /// The epoch of the committee that has reported. It knows no restart of a later one.
+    pub committee_epoch: Epoch,
+}
+
+impl RestartBound {
+    pub fn contains_id(self, id: RestartId) -> bool {
+        self.min_id <= id && id.epoch <= self.committee_epoch
+    }
+}
+
+impl SignedBlock {
+    /// Returns a consensus epoch in which the chain has a block. A document with a final base adds none.
+    pub(crate) fn get_chain_id(&self) -> RestartId {
+        match self.is_final && self.round.is_restart() {
+            true => RestartId::from_epoch(self.epoch),
+            false => self.get_restart_id(),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Ancestry {
+    /// The newest committee that is known to have taken over.
+    committee_epoch: Epoch,
+    members: BTreeSet<OperatorId>,
+    /// The epoch that `committee.public` had at the start. Earlier vote keys may have leaked.
+    entered_epoch: Epoch,
+    /// The unexpired reports, the own one included.
+    reports: BTreeMap<OperatorId, ChainReport>,
+    is_current: bool,
+    reached_id: RestartId,
+    committed_hash: BlockHash,
+}
+
+impl Ancestry {
+    /// A snapshot does not show the restarts of earlier epochs, so it stands for one.
+    pub(crate) fn record_snapshot(&mut self, id: RestartId) {
+        self.reached_id = self.reached_id.max(id);
+    }
+
+    /// Records that the chain has a block of `id`. A change of the epoch abandons no block.
+    pub(crate) fn record_restart(&mut self, id: RestartId) {
+        if id.number > 0 {
+            self.reached_id = self.reached_id.max(id);
+        }
+    }
+
+    pub(crate) fn record_committed_block(&mut self, id: RestartId, hash: BlockHash) {
+        self.committed_hash = hash;
+        self.record_restart(id);
+    }
+
+    fn iterate_member_reports(&self) -> impl Iterator<Item = &ChainReport> {
+        self.members.iter().filter_map(|id| self.reports.get(id))
+    }
+
+    fn count_reports(&self, is_match: impl Fn(&&ChainReport) -> bool) -> usize {
+        self.iterate_member_reports().filter(is_match).count()
+    }
+
+    fn get_quorum(&self) -> usize {
+        get_quorum(self.members.len()).max(1)
+    }
+}
+
+/// Inputs.
+impl ChainGuard {
+    /// Counts the members of `committee`, unless a later one is known. It must have taken over.
+    pub fn set_committee(&mut self, committee: &Committee) {
+        if committee.epoch >= self.ancestry.committee_epoch {
+            self.ancestry.committee_epoch = committee.epoch;
+            self.ancestry.members = committee.members.iter().map(|member| member.id).collect();
+        }
+    }
+
+    /// Records that an earlier process has entered `epoch`.
+    pub fn record_entered_epoch(&mut self, epoch: Epoch) {
+        self.ancestry.entered_epoch = epoch;
+    }
+
+    /// Records the answer of `operator` to a probe of this process.
+    pub fn record_report(&mut self, operator: OperatorId, report: ChainReport) {
+        self.ancestry.reports.insert(operator, report);
+    }
+
+    pub fn expire_report(&mut self, operator: OperatorId) {
+        self.ancestry.reports.remove(&operator);
+    }
+
+    /// Sets whether the last committed block is so recent that no restart can have followed it. That
+    /// replaces the reports only once they have confirmed the chain, because the clock may be wrong.
+    pub fn set_block_recent(&mut self, is_recent: bool) {
+        self.ancestry.is_current = is_recent && self.may_accept_id(self.get_restart_id());
+    }
+}
+
+/// Decisions.
+impl ChainGuard {
+    fn get_endorsed_id(&self) -> RestartId {
+        self.endorsed
+            .map(|endorsed| endorsed.id)
+            .unwrap_or_default()
+    }
+
+    pub fn build_report(&self) -> ChainReport {
+        // Blocks that the chain lacks may hold any restart up to the signed block.
+        let signed_id = Some(self.durable.get_chain_id())
+            .filter(|id| id.number > 0 || !self.has_reached_signed_block());
+        ChainReport {
+            reached_id: self.ancestry.reached_id.max(signed_id.unwrap_or_default()),
+            endorsed_id: self.get_endorsed_id(),
+            committed_hash: self.ancestry.committed_hash,
+        }
+    }
+
+    /// Returns whether the operator follows the chain without reports.
+    pub fn is_current(&self) -> bool {
+        self.ancestry.is_current
+    }
+
+    /// Returns `None` until a quorum has reported. Further reports can only lower the bound.
+    pub fn find_restart_bound(&self) -> Option<RestartBound> {
+        let ancestry = &self.ancestry;
+        // The first epoch has no group key, and so no restart.
+        let reported_id = if ancestry.is_current || ancestry.committee_epoch == Epoch(0) {
+            RestartId::default()
+        } else {
+            let reports = ancestry.iterate_member_reports();
+            let mut ids = Vec::from_iter(reports.map(|report| report.reached_id));
+            ids.sort_unstable();
+            *ids.get(ancestry.get_quorum() - 1)?
+        };
+        let own_id =
+            (RestartId::from_epoch(ancestry.entered_epoch)).max(self.durable.get_chain_id());
+        Some(RestartBound {
+            min_id: reported_id.max(own_id),
+            committee_epoch: ancestry.committee_epoch,
+        })
+    }
+
+    /// Returns whether a certificate or group signature of consensus epoch `id` is proof enough.
+    pub fn may_accept_id(&self, id: RestartId) -> bool {
+        (self.find_restart_bound()).is_some_and(|bound| bound.contains_id(id))
+    }
+
+    /// Returns whether the restart block `id` may be committed on its endorsements alone. Faulty
+    /// members can complete those of a superseded document, but every quorum has an honest endorser
+    /// of its successor. They can also withhold them from the administrators.
+    pub fn may_follow_restart(&self, id: RestartId) -> bool {
+        let ancestry = &self.ancestry;
+        let is_applied = self.durable.get_chain_id() == id;
+        let follower_count = ancestry.count_reports(|report| report.reached_id == id);
+        let supporter_count =
+            ancestry.count_reports(|report| report.reached_id.max(report.endorsed_id) <= id);
+        self.may_accept_id(id)
+            && (is_applied
+                || (self.get_endorsed_id() <= id
+                    && follower_count > get_fault_limit(ancestry.members.len())
+                    && supporter_count >= ancestry.get_quorum()))
+    }
+
+    /// Returns whether a quorum reports the own last committed block as its last one.
+    pub fn is_quorum_at_committed_block(&self) -> bool {
+        let ancestry = &self.ancestry;
+        ancestry.count_reports(|report| report.committed_hash == ancestry.committed_hash)
+            >= ancestry.get_quorum()
+    }
+}

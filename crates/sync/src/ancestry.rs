@@ -1,0 +1,199 @@
+//! Places a snapshot in the registry's chain before it is fetched: it is no lost state, and the
+//! operator's own block is its ancestor.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vidalia_guard::RestartBound;
+use vidalia_history::{BlocksTree, HistoryError, hash_block_record};
+use vidalia_ledger::Manifest;
+use vidalia_merkle::Frontier;
+use vidalia_storage::{LogReader, StorageResult};
+use vidalia_types::{
+    BlockHash, BlockRecord, Hash, Height, OperatorId, RestartId, StateRoot, TreeHead, encode,
+};
+use vidalia_verify::verify_inclusion;
+
+use crate::{
+    Item,
+    backfill::{Context, Survey, decode_list},
+};
+
+/// Time for which a check waits for the members beyond a quorum.
+const SURVEY_WAIT_MS: u64 = 2_000;
+
+/// A leaf of the blocks tree and its path. A block hash covers all ancestors, so this is a
+/// consistency proof between the trees of that block and of the tree's last one.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct RecordProof {
+    pub(crate) record: BlockRecord,
+    pub(crate) path: Vec<Hash>,
+}
+
+impl RecordProof {
+    pub(crate) fn verify_path(&self, height: Height, tree: &TreeHead) -> bool {
+        let leaf = hash_block_record(&self.record);
+        self.record.height == height
+            && verify_inclusion(leaf, height.0.wrapping_sub(1), tree, &self.path)
+    }
+
+    /// Returns the tree before the record: the left siblings of its valid path in a tree of `size`.
+    pub(crate) fn find_frontier(&self, size: u64) -> Option<Frontier> {
+        let index = self.record.height.0 - 1;
+        let sibling_starts = (0..u64::BITS)
+            .map(|level| ((index >> level) ^ 1) << level)
+            .filter(|start| *start < size);
+        let siblings = sibling_starts.zip(&self.path);
+        let mut roots =
+            Vec::from_iter(siblings.filter_map(|(start, hash)| (start < index).then_some(*hash)));
+        roots.reverse();
+        Frontier::from_roots(index, roots)
+    }
+}
+
+/// What a member's log has at one height, and where it ends. A member without a log makes no claim.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct StateClaim {
+    root: Option<StateRoot>,
+    reached_id: RestartId,
+}
+
+/// Returns the response for `Item::RecordProof`.
+pub(crate) fn read_record_proof(
+    log: &LogReader,
+    height: Height,
+    last: Height,
+) -> StorageResult<Option<Vec<u8>>> {
+    if !(Height(1)..=last).contains(&height) || last > log.get_executed_height() {
+        return Ok(None);
+    }
+    let Some(record) = log.read_block_leaf(height)?.map(|leaf| leaf.record) else {
+        return Ok(None);
+    };
+    match BlocksTree::new(log, last).read_path(height) {
+        Ok(path) => Ok(Some(encode(&vec![RecordProof { record, path }]))),
+        Err(HistoryError::Storage(error)) => Err(error),
+        Err(_) => Ok(None),
+    }
+}
+
+/// Returns the response for `Item::StateClaim`. The log of a loaded snapshot starts above it, so
+/// the root is that of the next record.
+pub(crate) fn read_state_claim(log: &LogReader, height: Height) -> StorageResult<Option<Vec<u8>>> {
+    let next = log.read_execution(Height(height.0.saturating_add(1)))?;
+    let last = log.read_block(log.get_executed_height())?;
+    Ok(last.map(|(last, _)| {
+        encode(&vec![StateClaim {
+            root: next.map(|next| next.digest.record.parent_state_root),
+            reached_id: match last.is_final {
+                true => RestartId::from_epoch(last.epoch.get_next()),
+                false => last.get_restart_id(),
+            },
+        }])
+    }))
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Placement {
+    Accepted,
+    /// The snapshot precedes the `RestartBound`, and too few members have it in their chain.
+    Unconfirmed,
+    /// The snapshot is of the registry's chain, which has another block than the own one.
+    Conflicting,
+}
+
+/// The questions to the members about one snapshot.
+#[derive(Default)]
+pub(crate) struct AncestryCheck {
+    claims: Option<Survey<StateClaim>>,
+    proofs: Option<Survey<RecordProof>>,
+}
+
+impl AncestryCheck {
+    pub(crate) fn handle_response(&mut self, peer: OperatorId, item: Item, bytes: &[u8]) {
+        match (item, &mut self.claims, &mut self.proofs) {
+            (Item::StateClaim(_), Some(claims), _) => {
+                claims.record_response(peer, item, decode_list(bytes).unwrap_or_default())
+            }
+            (Item::RecordProof { .. }, _, Some(proofs)) => {
+                proofs.record_response(peer, item, decode_list(bytes).unwrap_or_default())
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns `None` while the members' answers do not place the snapshot of `manifest`.
+    pub(crate) fn poll_placement(
+        &mut self,
+        context: &mut Context,
+        manifest: &Manifest,
+        bound: Option<RestartBound>,
+        own_block: Option<(Height, BlockHash)>,
+    ) -> Option<Placement> {
+        if !self.poll_confirmation(context, manifest, bound)? {
+            return Some(Placement::Unconfirmed);
+        }
+        let heights = Height(1)..=manifest.summary.height;
+        let Some((height, hash)) = own_block.filter(|(height, _)| heights.contains(height)) else {
+            return Some(Placement::Accepted);
+        };
+        Some(match self.poll_record(context, manifest, height)? {
+            Some(record) if record.block_hash != hash => Placement::Conflicting,
+            _ => Placement::Accepted,
+        })
+    }
+
+    /// Returns whether the snapshot is within `bound`, or an honest member's chain leads from it there.
+    fn poll_confirmation(
+        &mut self,
+        context: &mut Context,
+        manifest: &Manifest,
+        bound: Option<RestartBound>,
+    ) -> Option<bool> {
+        let (position, root) = (&manifest.position, manifest.summary.compute_root());
+        let id = RestartId::from_view(position.epoch, position.round.view);
+        if let Some(bound) = bound.filter(|bound| id >= bound.min_id) {
+            return bound.contains_id(id).then_some(true);
+        }
+        // No restart abandons an ancestor of a handover, after which the committee may have left.
+        let min_id = bound.map_or(RestartId::from_epoch(id.epoch.get_next()), |bound| {
+            bound.min_id
+        });
+        let claims = (self.claims)
+            .get_or_insert_with(|| Survey::new(context, Item::StateClaim(position.height)));
+        claims.send_due_requests(context);
+        let is_holder = |claim: &StateClaim| claim.root == Some(root) && claim.reached_id >= min_id;
+        let responses = &claims.responses;
+        if (responses.count_matching(|claims| claims.iter().any(is_holder))).has_honest_member() {
+            return Some(true);
+        }
+        bound?;
+        // After the loss of most disks, the only copy of the data must suffice.
+        let is_only_copy =
+            (responses.count_matching(|claims| claims.iter().all(is_holder))).has_quorum();
+        (is_only_copy || claims.is_finished(context, SURVEY_WAIT_MS)).then_some(is_only_copy)
+    }
+
+    /// Returns the snapshot's record at `height`. It is `Some(None)` if a quorum lacks the leaves,
+    /// as after pruning by release 0.2.0.
+    fn poll_record(
+        &mut self,
+        context: &mut Context,
+        manifest: &Manifest,
+        height: Height,
+    ) -> Option<Option<BlockRecord>> {
+        if let Some(record) = (manifest.window_blocks.iter()).find(|record| record.height == height)
+        {
+            return Some(Some(*record));
+        }
+        let (last, tree) = (manifest.summary.height, &manifest.summary.blocks);
+        let proofs = (self.proofs)
+            .get_or_insert_with(|| Survey::new(context, Item::RecordProof { height, last }));
+        proofs.send_due_requests(context);
+        let proof = (proofs.responses.iterate_values()).find_map(|(_, proofs)| {
+            proofs
+                .first()
+                .filter(|proof| proof.verify_path(height, tree))
+        });
+        (proof.is_some() || proofs.is_finished(context, SURVEY_WAIT_MS))
+            .then_some(proof.map(|proof| proof.record))
+    }
+}
