@@ -52,7 +52,7 @@ within 0.8 s of their start, with the same roots and checkpoint, and 28 commands
 
   | Test | Registry ids that fail | Failure |
   |---|---|---|
-  | `sign_on_uneven_networks_while_faulty_members_only_complain` | 1 of 16 | no checkpoint within 40 s at a constant delay of 1.1 s; not analyzed |
+  | `sign_on_uneven_networks_while_faulty_members_only_complain` | 1 of 16 | no checkpoint within 40 s at a constant delay of 1.1 s; it came after 44.3 s, and the next 9 s later |
   | `use_every_honest_operator_although_copies_are_answered_out_of_order` | 1 of 6 | a proof p99 of 5.8 s, with five views of faulty leaders |
   | `replace_faulty_leader_on_time_after_an_outage_in_which_it_left_and_returned` | 3 of 16 | its precondition, a faulty leader with the longest timeout, never occurs |
 

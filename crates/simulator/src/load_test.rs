@@ -58,6 +58,8 @@ pub struct LoadTest {
     /// Makes the first this many leaders faulty, and the following ones honest. By default the
     /// faulty operators are random.
     pub faulty_leader_count: Option<usize>,
+    /// Whether the order of leaders is that of `Setup::with_fixed_leaders`, or of `Setup::new`.
+    pub has_fixed_leaders: bool,
     pub onset_ms: u64,
     pub load_ms: u64,
 }
@@ -178,6 +180,7 @@ impl LoadTest {
         };
         Some(Self {
             seed: 0,
+            has_fixed_leaders: true,
             operator_count,
             // Each lane then carries about one request in a round.
             request_weight: 3_000 / u64::from(operator_count),

@@ -22,11 +22,12 @@ const DELAY_MODELS: [(&str, DelayModel); 6] = [
 
 /// The faulty members neither vote nor propose, and end views 200 ms before each burst.
 fn sign_with_delays(
-    operator_count: u16,
+    setup: Setup,
     compute_delay_ms: DelayModel,
     max_delay_ms: u64,
 ) -> Result<(), Violation> {
-    let mut scenario = Scenario::new(0, Setup::with_fixed_leaders(operator_count));
+    let operator_count = setup.operator_count;
+    let mut scenario = Scenario::new(0, setup);
     let quorum = operator_count - (operator_count - 1) / 3;
     scenario.load_ms = 0;
     scenario.faulty = (quorum..operator_count).map(OperatorId).collect();
@@ -58,8 +59,20 @@ fn sign_with_delays(
 fn sign_on_uneven_networks_while_faulty_members_only_complain() {
     let failed_names = Vec::from_iter(
         (DELAY_MODELS.into_iter())
-            .filter(|(_, model)| sign_with_delays(16, *model, 1_100).is_err())
+            .filter(|(_, model)| {
+                sign_with_delays(Setup::with_fixed_leaders(16), *model, 1_100).is_err()
+            })
             .map(|(name, _)| name),
     );
     assert!(failed_names.is_empty(), "{failed_names:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the timeout grows slowly in some orders of leaders")]
+fn sign_on_a_slow_network_in_another_order_of_leaders() {
+    let result = sign_with_delays(Setup::new(16), DELAY_MODELS[0].1, 1_100);
+    assert!(
+        result.is_ok(),
+        "known issue: the timeout grows slowly in some orders of leaders: {result:?}"
+    );
 }

@@ -229,6 +229,22 @@ fn use_every_honest_operator_although_copies_are_answered_out_of_order() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: faulty leaders in a row delay proofs on a lossy network")]
+fn prove_on_time_on_a_lossy_network_in_another_order_of_leaders() {
+    for first_seed in (0..30).step_by(3) {
+        let runs = Runs::run_case("degraded-banned", |test| {
+            (test.requests_per_second, test.load_ms) = (45_000, 15_000);
+            (test.seed, test.has_fixed_leaders) = (test.seed + first_seed, false);
+        });
+        let proof_ms = runs.compute_max(|report| report.compute_proof_ms(.., 99));
+        assert!(
+            proof_ms <= MAX_DEGRADED_PROOF_MS,
+            "known issue: faulty leaders in a row delay proofs on a lossy network: {proof_ms} ms"
+        );
+    }
+}
+
+#[test]
 fn prove_on_time_when_banned_operators_lead_and_inform_a_subset() {
     let runs = Runs::run_case("subset-after-ban", |test| {
         test.load_ms = test.onset_ms + 7_000

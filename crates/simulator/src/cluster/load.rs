@@ -69,7 +69,10 @@ fn draw_rank(rng: &mut ChaCha8Rng, operator_count: u16) -> Option<usize> {
 fn build_scenario(test: &LoadTest) -> Result<Scenario, Violation> {
     let setup = Setup {
         request_weight: Some(test.request_weight),
-        ..Setup::with_fixed_leaders(test.operator_count)
+        ..match test.has_fixed_leaders {
+            true => Setup::with_fixed_leaders(test.operator_count),
+            false => Setup::new(test.operator_count),
+        }
     };
     let is_partition = |fault: &LoadFault| matches!(fault, LoadFault::Partition { .. });
     let faulty_count = usize::from(!test.faults.iter().all(is_partition))
