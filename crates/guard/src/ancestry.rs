@@ -7,37 +7,9 @@
 //! Invariant: an operator accepts no abandoned block of a restart that `f + 1` honest members had
 //! applied before they reported. That includes each restart under which a quorum has voted.
 
-use std::collections::{BTreeMap, BTreeSet};
+use vidalia_types::{Committee, Epoch, OperatorId, RestartId, get_fault_limit};
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use vidalia_types::{
-    BlockHash, Committee, Epoch, OperatorId, RestartId, get_fault_limit, get_quorum,
-};
-
-use crate::{ChainGuard, SignedBlock};
-
-/// What an operator answers to a probe.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize,
-)]
-pub struct ChainReport {
-    /// The operator has reached this consensus epoch, and no restart after it.
-    pub reached_id: RestartId,
-    /// The last document that it has endorsed.
-    pub endorsed_id: RestartId,
-    /// Its last committed block.
-    pub committed_hash: BlockHash,
-}
+use crate::{ChainGuard, ChainReport, SignedBlock};
 
 /// The consensus epochs in which a valid certificate or group signature is proof enough.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,51 +32,6 @@ impl SignedBlock {
             true => RestartId::from_epoch(self.epoch),
             false => self.get_restart_id(),
         }
-    }
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Ancestry {
-    /// The newest committee that is known to have taken over.
-    committee_epoch: Epoch,
-    members: BTreeSet<OperatorId>,
-    /// The epoch that `committee.public` had at the start. Earlier vote keys may have leaked.
-    entered_epoch: Epoch,
-    /// The unexpired reports, the own one included.
-    reports: BTreeMap<OperatorId, ChainReport>,
-    is_current: bool,
-    reached_id: RestartId,
-    committed_hash: BlockHash,
-}
-
-impl Ancestry {
-    /// A snapshot does not show the restarts of earlier epochs, so it stands for one.
-    pub(crate) fn record_snapshot(&mut self, id: RestartId) {
-        self.reached_id = self.reached_id.max(id);
-    }
-
-    /// Records that the chain has a block of `id`. A change of the epoch abandons no block.
-    pub(crate) fn record_restart(&mut self, id: RestartId) {
-        if id.number > 0 {
-            self.reached_id = self.reached_id.max(id);
-        }
-    }
-
-    pub(crate) fn record_committed_block(&mut self, id: RestartId, hash: BlockHash) {
-        self.committed_hash = hash;
-        self.record_restart(id);
-    }
-
-    fn iterate_member_reports(&self) -> impl Iterator<Item = &ChainReport> {
-        self.members.iter().filter_map(|id| self.reports.get(id))
-    }
-
-    fn count_reports(&self, is_match: impl Fn(&&ChainReport) -> bool) -> usize {
-        self.iterate_member_reports().filter(is_match).count()
-    }
-
-    fn get_quorum(&self) -> usize {
-        get_quorum(self.members.len()).max(1)
     }
 }
 

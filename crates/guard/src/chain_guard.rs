@@ -9,7 +9,7 @@ use vidalia_types::{
     Block, BlockHash, ChainPosition, Exclusions, Height, Period, RestartDocument, RestartId, Round,
 };
 
-use crate::{Restriction, SignedBlock, ancestry::Ancestry, witness::Confirmation};
+use crate::{Restriction, SignedBlock, chain_reports::Ancestry, witness::Confirmation};
 
 /// The last restart document that an operator has endorsed or applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -12,13 +12,15 @@
 
 mod ancestry;
 mod chain_guard;
+mod chain_reports;
 mod handover;
 mod serving_state;
 mod signed_block;
 mod witness;
 
-pub use ancestry::{ChainReport, RestartBound};
+pub use ancestry::RestartBound;
 pub use chain_guard::{ChainGuard, EndorsedRestart};
+pub use chain_reports::ChainReport;
 pub use serving_state::{
     Capability, Restriction, ServingConditions, ServingState, is_block_recent,
 };

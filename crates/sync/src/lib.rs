@@ -22,6 +22,7 @@ mod message;
 mod offers;
 mod probe;
 mod progress;
+mod record_proof;
 mod repair;
 mod scrub;
 mod scrub_cursor;

@@ -13,12 +13,13 @@ use vidalia_types::{BlsPublicKey, Height, Job, OperatorId, OperatorIdentity, Que
 
 use crate::{
     Item, Message, Offer, SignedState,
-    ancestry::{read_record_proof, read_state_claim},
+    ancestry::read_state_claim,
     backfill::{
         read_checkpoints, read_execution_hashes, read_history_end, read_history_start, read_page,
         read_retained_heights, read_retained_periods,
     },
     offers::{CheckpointVerifier, MAX_OFFERS},
+    record_proof::read_record_proof,
     served_snapshots::ServedSnapshots,
     signature_transfer::store_signatures,
 };

@@ -14,7 +14,7 @@ use super::{
     source::decode_list,
     survey::{Context, Survey},
 };
-use crate::{Item, SignedState, ancestry::RecordProof};
+use crate::{Item, SignedState, record_proof::RecordProof};
 
 /// Time for which each question waits for the members.
 const SURVEY_TIMEOUT_MS: u64 = 3_000;

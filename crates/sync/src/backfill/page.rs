@@ -19,7 +19,7 @@ use super::{
     blocks_tree::{TrustedHead, read_intact_execution},
     source::{HistoryEntry, MIN_PAGE_BYTES, decode_list, hash_execution},
 };
-use crate::{SignedState, ancestry::RecordProof};
+use crate::{SignedState, record_proof::RecordProof};
 
 /// What the trusted records from `height` on say about the history below.
 #[derive(Clone)]
