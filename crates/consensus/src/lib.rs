@@ -17,6 +17,7 @@ mod bounded_list;
 mod chain;
 mod context;
 mod engine;
+mod handover_votes;
 mod lanes;
 mod latency;
 mod leader;

@@ -4,32 +4,10 @@
 //! all until it has a quorum's. The caller decides whether it may sign.
 
 use vidalia_crypto::ShareSet;
-use vidalia_types::{Block, BlsSignature, Handover, Now, QuorumCertificate, VoteData};
+use vidalia_types::{Block, Handover, Now, QuorumCertificate};
 
 use super::Consensus;
 use crate::{Body, Statement, safety};
-
-pub(super) struct HandoverVotes {
-    /// Each member's last vote, which may arrive before the own one exists.
-    received: Vec<Option<(VoteData, BlsSignature)>>,
-    /// The own vote, and the signatures on it.
-    own: Option<(VoteData, BlsSignature, ShareSet)>,
-    resend_ms: u64,
-}
-
-impl HandoverVotes {
-    pub fn new(member_count: usize) -> Self {
-        Self {
-            received: vec![None; member_count],
-            own: None,
-            resend_ms: 0,
-        }
-    }
-
-    pub fn record_vote(&mut self, member: usize, data: VoteData, signature: BlsSignature) {
-        self.received[member] = Some((data, signature));
-    }
-}
 
 impl Consensus {
     /// Returns the final block that awaits its handover, and the certificate that commits it.
@@ -78,20 +56,9 @@ impl Consensus {
                 (self.context).broadcast_message(Body::Handover { data, signature });
             }
         }
-        if let Some(certificate) = self.try_certify_handover() {
+        if let Some(certificate) = self.handover.try_certify(&mut self.context) {
             self.adopt_certificate(now, &certificate);
             (self.context).broadcast_message(Body::Certificate(certificate));
         }
-    }
-
-    fn try_certify_handover(&mut self) -> Option<QuorumCertificate> {
-        let (data, _, shares) = self.handover.own.as_mut()?;
-        for (member, vote) in self.handover.received.iter_mut().enumerate() {
-            if let Some((_, signature)) = vote.take_if(|(received, _)| received == data) {
-                shares.insert(member, signature);
-            }
-        }
-        let votes = self.context.try_aggregate(Statement::Vote(*data), shares)?;
-        Some(QuorumCertificate { data: *data, votes })
     }
 }
