@@ -20,7 +20,6 @@ struct Block {
     period: u8,
     restart_number: u8,
     has_loss: bool,
-    is_final: bool,
     excluded_periods: (u8, u8),
 }
 
@@ -55,12 +54,8 @@ enum Mutation {
     ForgetLaterEndorsement,
     /// The endorser of a later document refuses to apply an earlier one.
     RefuseEarlierDocument,
-    /// An endorser follows a final block only once `f + 1` members report the next epoch.
-    DeferFinalBlock,
     /// Shares are released before any block after the restart block has committed.
     SignAtRestartBlock,
-    /// A final block becomes an operator's signed block before the vote that commits it.
-    RecordFinalVote,
 }
 
 #[derive(Debug, PartialEq)]
@@ -85,10 +80,6 @@ struct Model {
     block_count: usize,
     document_count: u8,
     document_kinds: &'static [DocumentKind],
-    /// Blocks may end the epoch. The next epoch has the same members, and no blocks or shares.
-    has_final_blocks: bool,
-    /// Exempts the states of [`recovery::has_epoch_conflict`] from [`Violation::Halt`].
-    allows_epoch_conflict: bool,
     mutation: Option<Mutation>,
 }
 
@@ -102,17 +93,6 @@ fn ends_with_restart(chain: &[Block]) -> bool {
 
 fn extend_chain(chain: &[Block], block: Block) -> Chain {
     [chain, &[block]].concat()
-}
-
-fn extend_by_final_block(chain: &[Block]) -> Chain {
-    let parent = get_last_block(chain);
-    let block = Block {
-        period: parent.period,
-        restart_number: parent.restart_number,
-        is_final: true,
-        ..Block::default()
-    };
-    extend_chain(chain, block)
 }
 
 fn build_document(height: usize, block: Block) -> RestartDocument {
@@ -140,7 +120,6 @@ impl Model {
 
     fn may_sign(&self, operator: &Operator, chain: &[Block]) -> bool {
         chain.starts_with(&operator.signed)
-            && !get_last_block(chain).is_final
             && (operator.recorded_number <= get_last_block(chain).restart_number
                 || self.has_mutation(Mutation::SignAfterEndorsing))
     }
@@ -203,7 +182,6 @@ impl Model {
                     period,
                     restart_number,
                     has_loss,
-                    is_final: false,
                     excluded_periods,
                 })
         };
@@ -223,8 +201,6 @@ impl Model {
                 signed_period,
             );
         (is_covered || self.has_mutation(Mutation::IgnoreSignedBlock))
-            && !get_last_block(base).is_final
-            && !get_last_block(&operator.signed).is_final
             && get_last_block(&operator.signed).restart_number
                 <= get_last_block(base).restart_number
             && (operator.recorded_number < block.restart_number
@@ -242,9 +218,7 @@ impl Model {
             Some(Mutation::RefuseEarlierDocument) if number < operator.recorded_number => false,
             _ => number > signed.restart_number,
         };
-        // With that mutation, a complete document shows that the final block has not committed.
-        let has_left_epoch = signed.is_final && !self.has_mutation(Mutation::RecordFinalVote);
-        (ends_with_restart(chain) && is_accepted && !has_left_epoch).then(|| Operator {
+        (ends_with_restart(chain) && is_accepted).then(|| Operator {
             signed: chain.to_vec(),
             recorded_number: match self.mutation {
                 Some(Mutation::ForgetLaterEndorsement) => number,
@@ -262,18 +236,6 @@ impl Model {
             self.sign_chain(&mut results[0], chain);
         }
         results.extend(self.apply_document(operator, chain));
-        if get_last_block(chain).is_final && chain.starts_with(&operator.signed) {
-            results.push(Operator {
-                signed: chain.clone(),
-                ..operator.clone()
-            });
-        }
-        if self.has_mutation(Mutation::RecordFinalVote) && self.may_vote(operator, chain) {
-            results.push(Operator {
-                signed: extend_by_final_block(chain),
-                ..operator.clone()
-            });
-        }
         for block in self.list_restart_blocks(chain) {
             if self.may_endorse(operator, chain, block) {
                 let mut endorser = operator.clone();
@@ -288,11 +250,7 @@ impl Model {
 
     fn list_successors(&self, state: &State) -> Vec<State> {
         let mut successors = Vec::new();
-        let is_final_recorded = self.has_mutation(Mutation::RecordFinalVote);
         for chain in &state.committed {
-            if is_final_recorded {
-                successors.extend(commit_recorded_final_block(state, chain));
-            }
             let voters = state
                 .operators
                 .iter()
@@ -303,16 +261,12 @@ impl Model {
                     restart_number,
                     ..
                 } = get_last_block(chain);
-                let final_block =
-                    (self.has_final_blocks && !is_final_recorded).then_some((period, true));
-                let blocks = (period..self.period_count).map(|period| (period, false));
-                for (period, is_final) in blocks.chain(final_block) {
+                for period in period..self.period_count {
                     let (mut next, block) = (
                         state.clone(),
                         Block {
                             period,
                             restart_number,
-                            is_final,
                             ..Block::default()
                         },
                     );
@@ -348,21 +302,12 @@ impl Model {
         let (mut visited, mut has_halt) = (HashSet::new(), false);
         while let Some(state) = stack.pop() {
             check_invariants(&state)?;
-            has_halt = has_halt
-                || !(self.can_resume(&state)
-                    || self.allows_epoch_conflict && recovery::has_epoch_conflict(&state));
+            has_halt = has_halt || !self.can_resume(&state);
             let successors = self.list_successors(&state).into_iter();
             stack.extend(successors.filter(|next| visited.insert(crate::search::hash_state(next))));
         }
         (!has_halt).then_some(visited.len()).ok_or(Violation::Halt)
     }
-}
-
-/// Returns `state` with the final child of `chain` committed, if a quorum has recorded that block.
-fn commit_recorded_final_block(state: &State, chain: &[Block]) -> Option<State> {
-    let (mut next, chain) = (state.clone(), extend_by_final_block(chain));
-    let voters = (state.operators.iter()).filter(|operator| operator.signed == chain);
-    (voters.count() >= HONEST_QUORUM && next.committed.insert(chain)).then_some(next)
 }
 
 fn count_operators(
@@ -417,8 +362,6 @@ const LOSS_MODEL: Model = Model {
     block_count: 3,
     document_count: 1,
     document_kinds: &[DocumentKind::NoExclusion, DocumentKind::Loss],
-    has_final_blocks: false,
-    allows_epoch_conflict: false,
     mutation: None,
 };
 
@@ -509,44 +452,6 @@ fn check_third_document_after_two_competing_ones() {
         },
         &[],
     );
-}
-
-const SWITCH_MODEL: Model = Model {
-    document_count: 1,
-    has_final_blocks: true,
-    ..SUPERSEDING_MODEL
-};
-
-#[test]
-#[should_panic(expected = "known issue: a withheld final commit can halt the registry")]
-fn check_that_withheld_final_commit_never_halts() {
-    let result = SWITCH_MODEL.search_states();
-    assert!(matches!(result, Ok(_) | Err(Violation::Halt)), "{result:?}");
-    assert!(
-        result.is_ok(),
-        "known issue: a withheld final commit can halt the registry"
-    );
-}
-
-#[test]
-fn check_that_withheld_final_commit_halts_only_in_an_epoch_conflict() {
-    let model = Model {
-        document_count: 2,
-        allows_epoch_conflict: true,
-        ..SWITCH_MODEL
-    };
-    check_model(model, &[(Mutation::DeferFinalBlock, Violation::Halt)]);
-}
-
-/// Under this rule one operator can record the block while another endorses.
-#[test]
-fn check_that_recording_final_votes_halts_without_an_epoch_conflict() {
-    let model = Model {
-        allows_epoch_conflict: true,
-        mutation: Some(Mutation::RecordFinalVote),
-        ..SWITCH_MODEL
-    };
-    assert_eq!(model.search_states(), Err(Violation::Halt));
 }
 
 /// Three documents alternate between two forks, and one operator signs after each. This needs more
