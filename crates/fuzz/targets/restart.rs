@@ -49,7 +49,7 @@ pub fn build_restart_target() -> Target {
                 let witness = Arc::new(parking_lot::Mutex::new(
                     vidalia_replica::WitnessRecord::for_new_operator(),
                 ));
-                StoppedOperator::open(&context, Arc::new(Bls), copy, witness, None, 0).unwrap()
+                StoppedOperator::open(&context, Arc::new(Bls), copy, witness, None).unwrap()
             };
             if open_operator()
                 .endorse_document(&file, expected.timestamp_ms)

@@ -9,7 +9,7 @@ use vidalia_types::{
     Block, BlockHash, ChainPosition, Exclusions, Height, Period, RestartDocument, RestartId, Round,
 };
 
-use crate::{Restriction, SignedBlock, chain_reports::Ancestry, witness::Confirmation};
+use crate::{Restriction, SignedBlock, chain_reports::Ancestry, witness_poll::Confirmation};
 
 /// The last restart document that an operator has endorsed or applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -222,7 +222,7 @@ impl ChainGuard {
 
     /// Returns whether the operator has endorsed a restart that it has not executed, or has entered
     /// a view after one that the signed block does not yet record.
-    pub(crate) fn is_restart_pending(&self, view_id: RestartId) -> bool {
+    fn is_restart_pending(&self, view_id: RestartId) -> bool {
         self.endorsed.is_some_and(|endorsed| {
             (endorsed.id, endorsed.base_height)
                 >= (self.chain.restart_id, self.chain.executed_height)

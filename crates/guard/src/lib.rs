@@ -17,6 +17,7 @@ mod handover;
 mod serving_state;
 mod signed_block;
 mod witness;
+mod witness_poll;
 
 pub use ancestry::RestartBound;
 pub use chain_guard::{ChainGuard, EndorsedRestart};

@@ -13,10 +13,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_types::{
-    Committee, OperatorId, RestartId, Round, SafetyState, Tally, limits::MAX_CLOCK_OFFSET_MS,
+    Committee, OperatorId, Round, SafetyState, Tally, VoteData, limits::MAX_CLOCK_OFFSET_MS,
 };
 
-use crate::{ChainGuard, Restriction, SignedBlock};
+use crate::{
+    ChainGuard, Restriction, SignedBlock,
+    witness_poll::{Confirmation, WitnessPoll},
+};
 
 /// The longest wait for further members after `f + 1` have answered. Each may know a later
 /// certificate than a faulty confirmer reports.
@@ -30,25 +33,6 @@ pub struct WitnessAnswer {
     /// Whether the member may confirm others, and will vote for no proposal from before the start.
     pub is_confirming: bool,
     pub signed_block: SignedBlock,
-}
-
-/// The answers of one committee.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct WitnessPoll {
-    /// For each member that has answered, the signed block of its last confirmation.
-    answers: Tally<Option<SignedBlock>>,
-    /// The monotonic time at which `f + 1` members had answered.
-    threshold_ms: Option<u64>,
-    /// No forgotten vote of a later round is part of a certificate. Set once the operator may vote.
-    fence: Option<Round>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) enum Confirmation {
-    #[default]
-    Confirmed,
-    /// Without a poll until consensus has started.
-    Unconfirmed(Option<WitnessPoll>),
 }
 
 /// Returns the vote state at a start, from the `logged` and the `witnessed` one. The witness is
@@ -71,8 +55,11 @@ pub fn select_vote_state(
         // A lost log also held the blocks and batches that the votes have promised.
         None => state.is_vote_log_incomplete |= state != SafetyState::default(),
     }
-    // The log lacks the block of that vote, so the vote must not be sent again.
-    state.last_vote.block_hash = Default::default();
+    // The log lacks the block of that vote, so only its round counts.
+    state.last_vote = VoteData {
+        round: state.last_vote.round,
+        ..VoteData::default()
+    };
     Some(state)
 }
 
@@ -138,14 +125,6 @@ impl ChainGuard {
     }
 }
 
-impl WitnessPoll {
-    /// Returns whether `f + 1` members have confirmed with a signed block that satisfies `is_match`.
-    fn has_confirmers(&self, is_match: impl Fn(&SignedBlock) -> bool) -> bool {
-        let count = (self.answers).count_matching(|block| block.as_ref().is_some_and(&is_match));
-        count.has_honest_member()
-    }
-}
-
 /// Decisions.
 impl ChainGuard {
     /// Returns whether the signed block and the endorsement cover all that still counts.
@@ -160,11 +139,15 @@ impl ChainGuard {
         }
     }
 
-    /// Returns whether the operator may confirm others while consensus is in a view of `view_id`.
-    pub fn may_confirm_others(&self, view_id: RestartId) -> bool {
-        // An applied document with a final base stays pending until the end of the epoch.
-        let is_pending = self.is_restart_pending(view_id) && self.find_handover().is_none();
-        self.is_confirmed() && !self.is_halted() && !is_pending
+    /// Returns whether the operator may confirm others. One that has endorsed a restart must first
+    /// apply or reach it, because its certificates may be of the abandoned chain.
+    pub fn may_confirm_others(&self) -> bool {
+        let reached_id = self.durable.get_restart_id().max(self.chain.restart_id);
+        self.is_confirmed()
+            && !self.is_halted()
+            && self
+                .endorsed
+                .is_none_or(|endorsed| endorsed.id <= reached_id)
     }
 
     /// Returns whether the operator must now compute its fence. `reachable` are the other members
@@ -199,6 +182,47 @@ impl ChainGuard {
                 (!is_epoch_ending).then_some(Restriction::WitnessPending)
             }
             _ => Some(Restriction::WitnessMissing),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vidalia_types::{BlockHash, Height};
+
+    use super::*;
+
+    fn build_state(index: u64) -> SafetyState {
+        let mut state = SafetyState::default();
+        state.last_vote.round.index = index;
+        (state.last_vote.height, state.last_vote.block_hash) = (Height(index), BlockHash([1; 32]));
+        state.lock.data.round.index = index - 1;
+        state
+    }
+
+    #[test]
+    fn select_later_vote_state_without_the_block_that_the_log_lacks() {
+        let (new, old, later) = (SafetyState::default(), build_state(2), build_state(3));
+        let mut restored = later;
+        (restored.last_vote.height, restored.last_vote.block_hash) = Default::default();
+        let incomplete = SafetyState {
+            is_vote_log_incomplete: true,
+            ..restored
+        };
+        for (logged, witnessed, expected) in [
+            (None, None, None),
+            (Some(old), None, Some(old)),
+            (Some(later), Some(old), Some(later)),
+            (Some(later), Some(later), Some(later)),
+            (Some(old), Some(later), Some(restored)),
+            (None, Some(later), Some(incomplete)),
+            (None, Some(new), Some(new)),
+        ] {
+            assert_eq!(
+                select_vote_state(logged, witnessed),
+                expected,
+                "{logged:?}, {witnessed:?}"
+            );
         }
     }
 }

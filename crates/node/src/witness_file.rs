@@ -6,7 +6,7 @@
 use std::{
     fs::{self, DirBuilder, File, OpenOptions},
     io::{self, Read},
-    os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt},
+    os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, symlink},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -43,7 +43,7 @@ struct Owner {
 pub struct WitnessFile {
     path: PathBuf,
     owner: Owner,
-    is_default_path: bool,
+    default_path: PathBuf,
 }
 
 fn encode_file(owner: &Owner, record: &WitnessRecord) -> Vec<u8> {
@@ -71,6 +71,25 @@ fn check_private(metadata: &fs::Metadata) -> io::Result<()> {
     }
 }
 
+/// Creates and returns the directory of `path`. With `must_be_private`, no other user may change it.
+fn create_parent(path: &Path, must_be_private: bool) -> io::Result<&Path> {
+    let directory = path.parent().unwrap_or(path);
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(directory)?;
+    if must_be_private {
+        check_private(&fs::symlink_metadata(directory)?)
+            .map_err(|error| io::Error::other(format!("its directory is not private: {error}")))?;
+    }
+    Ok(directory)
+}
+
+/// Returns the two parts of the name of a default witness, or of the link beside it.
+fn split_name(path: &Path) -> Option<(&str, &str)> {
+    path.file_stem()?.to_str()?.split_once('-')
+}
+
 impl WitnessFile {
     /// Locates the witness of `identity` in `config`, and accesses no witness.
     pub fn new(config: &Config, identity: &OperatorIdentity) -> Result<Self, FileError> {
@@ -91,10 +110,10 @@ impl WitnessFile {
             owner.directory_hash.to_string(),
             owner.identity_key.to_string()
         );
-        let default_path = || format!("/dev/shm/vidalia-{}/{name}", geteuid().as_raw()).into();
+        let default_path = PathBuf::from(format!("/dev/shm/vidalia-{}/{name}", geteuid().as_raw()));
         Ok(Self {
-            path: config.witness_file.clone().unwrap_or_else(default_path),
-            is_default_path: config.witness_file.is_none(),
+            path: (config.witness_file.clone()).unwrap_or(default_path.clone()),
+            default_path,
             owner,
         })
     }
@@ -139,45 +158,57 @@ impl WitnessFile {
         &self.path
     }
 
-    fn get_directory(&self) -> &Path {
-        self.path.parent().unwrap_or(&self.path)
-    }
-
-    /// Removes the default witnesses of an earlier operator in this directory, and of this operator in
-    /// another directory. The second would confirm a return to that copy.
+    /// Removes each other witness to which a restore of the configuration could return: that of an
+    /// earlier `witness_file` and, by default, that of another directory. A link beside the default
+    /// path remembers any other one. Also removes those of an earlier operator in this directory.
     fn remove_stale_files(&self) -> Result<(), FileError> {
-        let split_name = |path: &Path| {
-            let (directory, identity) = path.file_name()?.to_str()?.split_once('-')?;
-            Some((directory.to_owned(), identity.to_owned()))
-        };
-        let Some(own) = split_name(&self.path).filter(|_| self.is_default_path) else {
-            return Ok(());
-        };
+        let is_default = self.path == self.default_path;
         let remove_files = || {
-            for entry in fs::read_dir(self.get_directory())? {
+            let (directory_hash, key) = split_name(&self.default_path).unwrap_or_default();
+            for entry in fs::read_dir(create_parent(&self.default_path, true)?)? {
                 let path = entry?.path();
-                if split_name(&path).is_some_and(|other| (other.0 == own.0) != (other.1 == own.1)) {
-                    match fs::remove_file(path) {
-                        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                        result => result?,
-                    }
+                let is_stale = split_name(&path).is_some_and(|other| {
+                    other.0 == directory_hash || (is_default && other.1 == key)
+                });
+                if is_stale && path != self.path {
+                    self.remove_stale_file(&path)?;
                 }
             }
-            Ok(())
+            match is_default {
+                true => Ok(()),
+                false => symlink(&self.path, self.default_path.with_extension("link")),
+            }
         };
-        remove_files().map_err(|cause: io::Error| FileError::new(self.get_directory(), cause))
+        match remove_files() {
+            Err(cause) if is_default => return Err(FileError::new(&self.default_path, cause)),
+            Err(error) => {
+                tracing::warn!(%error, "cannot look for the witness of an earlier witness_file")
+            }
+            Ok(()) => {}
+        }
+        Ok(())
+    }
+
+    fn remove_stale_file(&self, path: &Path) -> io::Result<()> {
+        let is_own = |target: &PathBuf| {
+            let stored = fs::read(target).ok().and_then(|bytes| decode_file(&bytes));
+            stored.is_some_and(|(owner, _)| owner.identity_key == self.owner.identity_key)
+        };
+        // One file can have several paths.
+        let target = fs::read_link(path).ok().filter(|target| {
+            is_own(target) && target.canonicalize().ok() != self.path.canonicalize().ok()
+        });
+        for path in target.as_deref().into_iter().chain([path]) {
+            match fs::remove_file(path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                result => result?,
+            }
+        }
+        Ok(())
     }
 
     fn open_locked(&self) -> io::Result<File> {
-        DirBuilder::new()
-            .recursive(true)
-            .mode(0o700)
-            .create(self.get_directory())?;
-        if self.is_default_path {
-            check_private(&fs::symlink_metadata(self.get_directory())?).map_err(|error| {
-                io::Error::other(format!("its directory is not private: {error}"))
-            })?;
-        }
+        create_parent(&self.path, self.path == self.default_path)?;
         let mut options = OpenOptions::new();
         options.read(true).write(true).create(true).mode(0o600);
         let file = options
@@ -264,7 +295,8 @@ mod tests {
         let mut file = WitnessFile::open(&config, &create_identity()).unwrap();
         let expected = WitnessRecord {
             registry_id: Some(RegistryId([1; 32])),
-            missing_since_ms: Some(2),
+            reported_period: Some(vidalia_types::Period(2)),
+            confirming_document: Some(Default::default()),
             restart_document: Some(RestartDocument::default()),
             vote_state: Some(SafetyState::default()),
             clock_origin_ms: Some(3),
@@ -305,5 +337,30 @@ mod tests {
         .unwrap();
         assert!(!files[1].path.exists() && !is_confirmed(&copy));
         fs::remove_file(&copy.path).unwrap();
+    }
+
+    #[test]
+    fn remove_witness_of_an_earlier_path_but_keep_it_across_starts() {
+        let (directory, identity) = (tempfile::tempdir().unwrap(), create_identity());
+        let (mut config, secrets) = (
+            build_config(&directory),
+            Arc::new(MemoryFileSystem::new()) as _,
+        );
+        WitnessFile::create(&config, &identity).unwrap();
+        let mut path = PathBuf::new();
+        for name in [Some("first"), Some("second"), Some("first"), None] {
+            config.witness_file = name.map(|name| directory.path().join(name));
+            let start_node = || {
+                WitnessFile::open_for_operator(&config, &identity, &secrets, RegistryId::default())
+                    .unwrap()
+            };
+            let file = start_node();
+            assert!(!is_confirmed(&file), "{name:?}");
+            file.edit_file(&|record| record.is_confirmed = true)
+                .unwrap();
+            assert!(is_confirmed(&start_node()), "{name:?}");
+            path.clone_from(&file.path);
+        }
+        fs::remove_file(path).unwrap();
     }
 }

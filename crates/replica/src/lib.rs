@@ -33,6 +33,7 @@ mod status;
 mod value_file;
 mod versions;
 mod witness;
+mod witness_record;
 mod write_retry;
 
 pub use admission::{Refusal, Submission};
@@ -40,13 +41,12 @@ pub use frontend::{AcknowledgmentLookup, ExecutionTime, Frontend, ReadError};
 pub use interface::*;
 pub use known_committee::{KnownPeers, read_known_peers};
 pub use log_writer::initialize_log;
-pub use message::Message;
+pub use message::{Message, WitnessReply, WitnessRequest};
 pub use old_statements::find_unsigned_height;
 pub use peer_directory::PeerDirectory;
 pub use protocol_clock::{MAX_STEP_MS, TimeMessage};
 pub use replica::Replica;
 pub use restart::*;
-pub use running::confirmation::{WitnessReply, WitnessRequest};
 pub use signed_block::SignedBlockFile;
 pub use status::{Phase, Status};
 pub use versions::{ProtocolStatus, VersionReport, VersionSupport};
@@ -54,4 +54,5 @@ pub use vidalia_guard::{
     Capability, ChainReport, Restriction, ServingState, SignedBlock, WitnessAnswer,
 };
 pub use vidalia_sync::SIGNED_STATE_PREFIX;
-pub use witness::{WitnessRecord, WitnessStore, accept_secrets};
+pub use witness::accept_secrets;
+pub use witness_record::{WitnessRecord, WitnessStore};

@@ -1,10 +1,30 @@
 //! The messages between replicas.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use vidalia_guard::WitnessAnswer;
 use vidalia_sync::{ProbeMessage, catch_up};
-use vidalia_types::Channel;
+use vidalia_types::{Channel, ComplaintCertificate, Epoch, QuorumCertificate};
 
-use crate::{TimeMessage, VersionReport, WitnessReply, WitnessRequest};
+use crate::{TimeMessage, VersionReport};
+
+/// What an unconfirmed operator asks all peers.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct WitnessRequest {
+    pub nonce: u128,
+    pub epoch: Epoch,
+    /// The time since the sender's process started.
+    pub uptime_ms: u64,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct WitnessReply {
+    pub request: WitnessRequest,
+    pub answer: WitnessAnswer,
+    /// The sender's protocol time.
+    pub unix_ms: u64,
+    pub view_certificate: ComplaintCertificate,
+    pub highest: QuorumCertificate,
+}
 
 /// A message between operators.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -24,7 +24,8 @@ use crate::{
     replay_retry::ReplayRetry,
     running::{Rebuild, Running},
     value_file::ValueFile,
-    witness::{WitnessRecord, WitnessStore, reconcile_witness},
+    witness::reconcile_witness,
+    witness_record::{WitnessRecord, WitnessStore},
 };
 
 /// Longest time between two polls.
@@ -428,8 +429,7 @@ fn open_host(
     let registry_id = genesis.compute_registry_id();
     let keys = OperatorSecrets::load(&*secrets)?;
     let committee_file = CommitteeFile::open(secrets.clone(), registry_id)?;
-    let (signed_block_file, record) =
-        reconcile_witness(&secrets, &witness, registry_id, now.unix_ms)?;
+    let (signed_block_file, record) = reconcile_witness(&secrets, &witness, registry_id)?;
     let restart_record = record.restart_document.clone();
     let source = entropy.split_source();
     let ceremony = Ceremony::open(genesis.clone(), operator, secrets.clone(), source)?;

@@ -1,8 +1,8 @@
-//! Exhaustive search of an outage in which any of four honest operators restore backups.
+//! Exhaustive search of an outage in which any of four honest operators restore backups of their data.
 //!
 //! No block may then commit that conflicts with one which the group had signed. Leaders propose
-//! anything, and the votes of a certificate are one step. The search assumes that an operator notices
-//! a copy of its secrets, and that one which kept them never learns of its forgotten votes.
+//! anything, and the votes of a certificate are one step. The operators keep their signed blocks, but
+//! have no witness of their forgotten votes, as after a reboot and a false confirmation.
 
 use vidalia_consensus::safety::{check_vote, covers_signed_block};
 
@@ -24,16 +24,6 @@ const MAX_CERTIFICATES: usize = 5;
 enum Mutation {
     /// Voters ignore their signed block.
     VoteBelowSignedBlock,
-    /// A copy of the secrets goes unnoticed, as a snapshot of the machine does.
-    UndetectedCopy,
-    /// One authoritative reply confirms a copy.
-    SingleReply,
-    /// A reply is authoritative whatever its sender has signed.
-    ReplyBelowSignedBlock,
-    /// A reply is authoritative without the certificate if its sender's log has the signed block.
-    ReplyWithoutCertificate,
-    /// A confirmed copy keeps the lock of its backup.
-    NoLockOnReplies,
 }
 
 /// A certified block. Blocks are named by their index in `State::blocks`; 0 is the genesis.
@@ -51,7 +41,6 @@ struct Operator {
     /// Bitmap of the certificates that contain its vote.
     vote_bitmap: u8,
     is_restored: bool,
-    is_unconfirmed_copy: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -76,7 +65,6 @@ enum Step {
     Sign(Operator),
     Stop,
     Restore(Operator),
-    Confirm(Operator),
 }
 
 impl State {
@@ -129,26 +117,20 @@ impl State {
         (group_signed_block > 0).then_some((Step::Stop, next))
     }
 
-    /// The backups of the data and of the secrets may be of different times.
     fn list_restores(&self, index: usize, successors: &mut Vec<(Step, State)>) {
         let operator = self.operators[index];
         let has_voted = |block: &usize| *block == 0 || operator.vote_bitmap >> block & 1 == 1;
         for last_vote in (0..self.blocks.len()).filter(has_voted) {
-            let copies = (self.iterate_committed()).filter(|block| *block <= operator.signed_block);
-            for copy in copies.map(Some).chain([None]) {
-                let restored = Operator {
-                    last_vote,
-                    lock: self.blocks[last_vote].parent,
-                    signed_block: copy.unwrap_or(operator.signed_block),
-                    is_restored: true,
-                    is_unconfirmed_copy: copy.is_some(),
-                    ..operator
-                };
-                successors.push((
-                    Step::Restore(restored),
-                    self.replace_operator(index, restored),
-                ));
-            }
+            let restored = Operator {
+                last_vote,
+                lock: self.blocks[last_vote].parent,
+                is_restored: true,
+                ..operator
+            };
+            successors.push((
+                Step::Restore(restored),
+                self.replace_operator(index, restored),
+            ));
         }
     }
 }
@@ -177,7 +159,6 @@ impl Model {
             true,
         )
         .is_ok()
-            && (!operator.is_unconfirmed_copy || self.has_mutation(Mutation::UndetectedCopy))
             && (covers_signed_block(parent_round, state.get_round(operator.signed_block))
                 || self.has_mutation(Mutation::VoteBelowSignedBlock))
     }
@@ -192,7 +173,7 @@ impl Model {
         for index in voters {
             let operator = &mut next.operators[index];
             (operator.last_vote, operator.lock) = (state.blocks.len(), block.parent);
-            // Only forgotten votes are evidence.
+            // A backup is from before the outage.
             operator.vote_bitmap |= u8::from(state.outage.is_none()) << state.blocks.len();
         }
         next.blocks.push(block);
@@ -216,58 +197,6 @@ impl Model {
         }
     }
 
-    /// Returns the certificates that an authoritative reply of `sender` can carry. A restart leaves
-    /// it only its lock, and it may have learned any later one.
-    fn list_replies(&self, state: &State, sender: &Operator) -> Vec<usize> {
-        let is_authoritative = |block: &usize| {
-            let round = state.get_round(*block);
-            !sender.is_unconfirmed_copy
-                && round >= state.get_round(sender.lock)
-                && (covers_signed_block(round, state.get_round(sender.signed_block))
-                    || self.has_mutation(Mutation::ReplyBelowSignedBlock)
-                    || (self.has_mutation(Mutation::ReplyWithoutCertificate)
-                        && !sender.is_restored))
-        };
-        (0..state.blocks.len()).filter(is_authoritative).collect()
-    }
-
-    /// A reply with a forgotten vote confirms nothing: the operator then abstains behind a fence.
-    fn list_confirmations(&self, state: &State, index: usize, successors: &mut Vec<(Step, State)>) {
-        let operator = state.operators[index];
-        let has_no_evidence =
-            |block: &usize| *block <= operator.last_vote || operator.vote_bitmap >> block & 1 == 0;
-        let replies = state.operators.map(|sender| {
-            Vec::from_iter(
-                self.list_replies(state, &sender)
-                    .into_iter()
-                    .filter(has_no_evidence),
-            )
-        });
-        let min_reply_count = if self.has_mutation(Mutation::SingleReply) {
-            1
-        } else {
-            2
-        };
-        for &highest in replies.iter().flatten() {
-            let round = state.get_round(highest);
-            let senders = (replies.iter())
-                .filter(|blocks| blocks.iter().any(|block| state.get_round(*block) <= round));
-            if senders.count() < min_reply_count {
-                continue;
-            }
-            let should_lock = round > state.get_round(operator.lock)
-                && !self.has_mutation(Mutation::NoLockOnReplies);
-            let confirmed = Operator {
-                lock: if should_lock { highest } else { operator.lock },
-                is_unconfirmed_copy: false,
-                ..operator
-            };
-            let mut next = state.replace_operator(index, confirmed);
-            next.has_resumed = true;
-            successors.push((Step::Confirm(confirmed), next));
-        }
-    }
-
     fn list_successors(&self, state: &State) -> Vec<(Step, State)> {
         let mut successors = Vec::new();
         let max_count = state
@@ -279,8 +208,6 @@ impl Model {
             }
             if state.outage.is_none() {
                 state.list_signatures(index, &mut successors);
-            } else if operator.is_unconfirmed_copy {
-                self.list_confirmations(state, index, &mut successors);
             } else if !state.has_resumed && !operator.is_restored {
                 state.list_restores(index, &mut successors);
             }
@@ -317,17 +244,7 @@ fn check_that_restored_operators_keep_every_signed_block() {
 }
 
 #[test]
-fn refute_each_mutation_of_the_restore_rules() {
-    for mutation in [
-        Mutation::VoteBelowSignedBlock,
-        Mutation::UndetectedCopy,
-        Mutation::SingleReply,
-        Mutation::ReplyBelowSignedBlock,
-        Mutation::ReplyWithoutCertificate,
-        Mutation::NoLockOnReplies,
-    ] {
-        let failure =
-            search_restores(Some(mutation)).expect_err(&format!("{mutation:?} is not refuted"));
-        println!("{mutation:?}: {} steps", failure.steps.len());
-    }
+fn refute_votes_below_the_signed_block() {
+    let failure = search_restores(Some(Mutation::VoteBelowSignedBlock)).unwrap_err();
+    println!("{} steps", failure.steps.len());
 }

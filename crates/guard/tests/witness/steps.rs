@@ -271,7 +271,7 @@ impl Model {
             member.guard.get_signed_block(),
             asker.guard.get_signed_block(),
         );
-        let may_confirm = member.guard.may_confirm_others(member.get_view_id())
+        let may_confirm = member.guard.may_confirm_others()
             || (self.has_mutation(Mutation::ConfirmWhilePending)
                 && member.has_capability(Capability::Vote));
         let mut future = SignedBlock::default();

@@ -23,7 +23,8 @@ use crate::{
     SignedBlock,
     known_committee::CommitteeFile,
     signed_block::SignedBlockFile,
-    witness::{WitnessStore, reconcile_witness},
+    witness::reconcile_witness,
+    witness_record::{WitnessRecord, WitnessStore},
 };
 
 /// Most numbers that one document may use up. Those of documents without a quorum are skipped.
@@ -37,15 +38,13 @@ pub struct StoppedOperator {
     secrets: OperatorSecrets,
     log: BlockLog,
     recovered: Recovered,
-    /// The later of the states in the log and in the witness.
-    vote_state: Option<SafetyState>,
     chain: LocalChain,
     committee: Committee,
     committee_file: CommitteeFile,
     signed_block_file: SignedBlockFile,
     witness: Arc<dyn WitnessStore>,
-    /// While the operator is unconfirmed, the last period in which it can have signed.
-    unknown_period: Option<Period>,
+    /// The content of `witness` when the operator was opened.
+    witnessed: WitnessRecord,
     record: Option<RestartDocument>,
 }
 
@@ -61,14 +60,13 @@ fn check_range(field: &'static str, actual: u64, range: RangeInclusive<u64>) -> 
 
 impl StoppedOperator {
     /// Opens the directories of `context`, the `secrets` directory, the `witness` and the `archive` of
-    /// the log, at Unix time `now_ms`.
+    /// the log.
     pub fn open(
         context: &LedgerContext,
         scheme: Arc<dyn SignatureScheme>,
         secrets: Arc<dyn FileSystem>,
         witness: Arc<dyn WitnessStore>,
         archive: Option<Arc<dyn ArchiveStore>>,
-        now_ms: u64,
     ) -> RestartResult<Self> {
         let registry_id = context.genesis.compute_registry_id();
         let committee_file = CommitteeFile::open(secrets.clone(), registry_id)?;
@@ -79,23 +77,20 @@ impl StoppedOperator {
             .ok_or(RestartError::UnknownCommittee)?
             .committee
             .clone();
-        let (signed_block_file, witnessed) =
-            reconcile_witness(&secrets, &witness, registry_id, now_ms)?;
+        let (signed_block_file, witnessed) = reconcile_witness(&secrets, &witness, registry_id)?;
         signed_block_file.check_integrity()?;
         let (log, recovered) =
             BlockLog::open(context.data.clone(), context.bulk.clone(), registry_id)?;
         if let Some(store) = archive {
             log.get_maintenance().set_archive_store(store);
         }
-        let missing_period = witnessed.missing_since_ms.map(Period::from_timestamp);
         Ok(Self {
             secrets: OperatorSecrets::load(&*secrets)?,
-            unknown_period: missing_period.map(|period| period.max(witnessed.signed_block.period)),
             chain: LocalChain::read(context, log.get_reader())?,
             witness,
-            vote_state: select_vote_state(recovered.safety, witnessed.vote_state),
             signed_block_file,
-            record: witnessed.restart_document,
+            record: witnessed.restart_document.clone(),
+            witnessed,
             secrets_directory: secrets,
             registry_id,
             scheme,
@@ -128,9 +123,17 @@ impl StoppedOperator {
         self.chain.add_voted_blocks(&self.recovered);
         let (id, mut signed) = (self.get_latest_id(), self.signed_block_file.get_block());
         // A restore may have replaced a file that named any block until now.
-        if let Some(period) = self.unknown_period {
-            signed.height = UNKNOWN_HEIGHT;
-            signed.period = period.max(Period::from_timestamp(now_ms));
+        if !self.witnessed.is_confirmed {
+            (signed.height, signed.period) = (
+                UNKNOWN_HEIGHT,
+                signed.period.max(Period::from_timestamp(now_ms)),
+            );
+            // An earlier clock may have been ahead.
+            let period = signed
+                .period
+                .min(self.witnessed.reported_period.unwrap_or(signed.period));
+            self.witness
+                .update_record(&|record| record.reported_period = Some(period))?;
         }
         Ok(OperatorReport {
             format_version: FileVersion,
@@ -177,6 +180,9 @@ impl StoppedOperator {
             self.check_base(file)?;
             self.check_signed_block(document)?;
             self.check_times(document, now_ms)?;
+            let hash = (!self.witnessed.is_confirmed).then(|| document.compute_hash());
+            self.witness
+                .update_record(&|record| record.confirming_document = hash)?;
         }
         write_restart_record(&*self.secrets_directory, &*self.witness, document)?;
         Ok(sign_endorsement(&*self.scheme, &self.secrets, document))
@@ -260,9 +266,10 @@ impl StoppedOperator {
 
     /// Returns whether `document` declares lost whatever an unconfirmed operator can have signed.
     fn is_unknown_block_declared(&self, document: &RestartDocument) -> bool {
-        self.unknown_period.is_none_or(|period| {
-            document.lost_height == UNKNOWN_HEIGHT && period < document.excluded_periods.end
-        })
+        self.witnessed.is_confirmed
+            || self.witnessed.reported_period.is_some_and(|period| {
+                document.lost_height == UNKNOWN_HEIGHT && period < document.excluded_periods.end
+            })
     }
 
     /// Bounds the excluded periods on both sides, so that the drafter cannot stop signing with them.
@@ -351,8 +358,6 @@ impl StoppedOperator {
         }
         // No vote follows a restart until the signed block does, so the operator has cast none.
         let is_first_time = self.signed_block_file.get_block().get_restart_id() < id;
-        // Restored disks may be from before an earlier application of this document.
-        let is_declared = self.is_unknown_block_declared(document);
         if is_first_time {
             let state = self.build_safety_state(certificate, view_certificate);
             self.witness.update_record(&|record| {
@@ -372,9 +377,12 @@ impl StoppedOperator {
                 (self.committee_file).replace_block(signed.height, signed.hash)?;
             }
             self.signed_block_file.replace_block(signed)?;
-            self.witness
-                .update_record(&|record| record.is_confirmed |= is_declared)?;
         }
+        self.witness.update_record(&|record| {
+            record.is_confirmed |= record.confirming_document == Some(document.compute_hash());
+            // The administrators have checked the document against the system clock.
+            record.clock_origin_ms.take_if(|_| is_first_time);
+        })?;
         Ok(has_base || was_logged)
     }
 
@@ -385,7 +393,9 @@ impl StoppedOperator {
         view_certificate: ComplaintCertificate,
     ) -> SafetyState {
         let epoch = self.committee.epoch;
-        let previous = (self.vote_state.filter(|safety| safety.epoch == epoch)).unwrap_or_default();
+        let previous = (select_vote_state(self.recovered.safety, self.witnessed.vote_state)
+            .filter(|safety| safety.epoch == epoch))
+        .unwrap_or_default();
         let mut safety = SafetyState {
             epoch,
             view_certificate: std::cmp::max_by_key(

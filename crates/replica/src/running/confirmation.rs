@@ -1,42 +1,15 @@
 //! The exchange by which the members confirm an operator that has no witness. `ChainGuard` decides.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use rand::RngExt;
 use vidalia_guard::WitnessAnswer;
-use vidalia_types::{
-    ComplaintCertificate, Epoch, Now, OperatorId, QuorumCertificate, Recipient, RestartId,
-};
+use vidalia_types::{Now, OperatorId, Recipient};
 
-use super::Running;
-use crate::{Message, Restriction, host::Host};
+use super::{Running, task_state::WitnessRequests};
+use crate::{Message, Restriction, WitnessReply, WitnessRequest, host::Host};
 
 const REQUEST_INTERVAL_MS: u64 = 250;
 /// A later reply says too little about the sender's clock.
 const MAX_ROUND_TRIP_MS: u64 = 5_000;
-
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub struct WitnessRequest {
-    pub nonce: u128,
-    pub epoch: Epoch,
-    /// The time since the sender's process started.
-    pub uptime_ms: u64,
-}
-
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct WitnessReply {
-    pub request: WitnessRequest,
-    pub answer: WitnessAnswer,
-    /// The sender's protocol time.
-    pub unix_ms: u64,
-    pub view_certificate: ComplaintCertificate,
-    pub highest: QuorumCertificate,
-}
-
-/// The nonce of one instance of consensus, which holds the certificates of the replies.
-pub(super) struct WitnessRequests {
-    nonce: u128,
-    next_request_ms: u64,
-}
 
 impl Running {
     pub(super) fn start_confirmation(&mut self, host: &mut Host) {
@@ -88,11 +61,10 @@ impl Running {
             && let Some((view_certificate, highest, is_settled)) =
                 consensus.try_report_certificates(now.monotonic_ms, from, request.uptime_ms)
         {
-            let view_id = RestartId::from_view(epoch, view_certificate.view);
             let reply = WitnessReply {
                 request,
                 answer: WitnessAnswer {
-                    is_confirming: is_settled && host.guard.may_confirm_others(view_id),
+                    is_confirming: is_settled && host.guard.may_confirm_others(),
                     signed_block: host.guard.get_signed_block(),
                 },
                 unix_ms: now.unix_ms,

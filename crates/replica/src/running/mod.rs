@@ -4,7 +4,7 @@ mod ancestry;
 mod catch_up;
 pub(crate) mod completion;
 mod components;
-pub(crate) mod confirmation;
+mod confirmation;
 mod download;
 mod execution;
 mod forwarding;
@@ -63,7 +63,7 @@ pub(crate) struct Running {
     /// After this operator has left, the peers that have reported its last block as committed.
     successors: BTreeSet<OperatorId>,
     /// Set if the operator was unconfirmed when consensus started.
-    witness_requests: Option<confirmation::WitnessRequests>,
+    witness_requests: Option<task_state::WitnessRequests>,
     executor: Executor,
     signer: ThresholdSigner,
     /// The `min_id` of the last `RestartBound`, within which catch-up has trusted blocks.

@@ -54,3 +54,10 @@ impl PacedSnapshot {
         (self.next_step_ms, self.end_ms) = (0, 0);
     }
 }
+
+/// The requests of an unconfirmed operator. The nonce is of one instance of consensus,
+/// which holds the certificates of the replies.
+pub(super) struct WitnessRequests {
+    pub nonce: u128,
+    pub next_request_ms: u64,
+}

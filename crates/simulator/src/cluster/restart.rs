@@ -34,7 +34,6 @@ impl Cluster<'_> {
             secrets,
             disks.witness.clone(),
             None,
-            self.queue.now_ms,
         )
     }
 

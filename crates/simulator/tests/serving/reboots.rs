@@ -1,6 +1,6 @@
 //! Operators that start without their witness.
 
-use std::cell::Cell;
+use std::{cell::Cell, rc::Rc};
 
 use vidalia_consensus::Body;
 use vidalia_replica::{Message, Restriction, UNKNOWN_HEIGHT};
@@ -91,16 +91,13 @@ fn confirm_rebooted_newcomers_before_they_replace_all_members() -> Result<(), Vi
     run_until_all_sign(&mut cluster, &newcomers, 60_000)
 }
 
-#[test]
-fn complete_handover_after_a_reboot_and_confirm_again_in_the_next_epoch() -> Result<(), Violation> {
-    let (has_handover, is_released) = (&Cell::new(false), &Cell::new(false));
-    let scenario = build_idle_scenario(0, 4);
-    let (mut cluster, rebooted) = (Cluster::open(&scenario)?, list_operators(0..2));
+/// Adds operator 4 to the founders 0 to 3, and loses their signatures on the handover until now.
+fn run_until_handover(cluster: &mut Cluster) -> Result<(), Violation> {
+    let has_handover = Rc::new(Cell::new(false));
+    let is_seen = has_handover.clone();
     cluster.set_filter(move |envelope| match envelope.message {
-        Message::Consensus(message)
-            if matches!(message.body, Body::Handover { .. }) && !is_released.get() =>
-        {
-            has_handover.set(true);
+        Message::Consensus(message) if matches!(message.body, Body::Handover { .. }) => {
+            is_seen.set(true);
             Delivery::Drop
         }
         _ => Delivery::Deliver,
@@ -109,16 +106,38 @@ fn complete_handover_after_a_reboot_and_confirm_again_in_the_next_epoch() -> Res
     cluster.propose_membership(&[newcomer].into(), &OperatorSet::new());
     cluster.run_until(60_000, |_| has_handover.get())?;
     cluster.run_for(1_000)?;
-    reboot_operators(&mut cluster, &rebooted)?;
-    is_released.set(true);
-    cluster.run_for(2_000)?;
-    assert!(
-        !cluster.has_switched(OperatorId(3)),
-        "an unconfirmed operator has signed the handover"
-    );
-    cluster.run_until(5_000, |cluster| cluster.has_switched(OBSERVER))?;
-    assert!(!cluster.get_disks(OBSERVER).witness.lock().is_confirmed);
-    run_until_all_sign(&mut cluster, &list_operators(0..5), 10_000)
+    cluster.set_filter(|_| Delivery::Deliver);
+    Ok(())
+}
+
+#[test]
+fn complete_handover_after_a_reboot_and_confirm_again_in_the_next_epoch() -> Result<(), Violation> {
+    for has_document in [false, true] {
+        let scenario = build_idle_scenario(0, 4);
+        let (mut cluster, founders) = (Cluster::open(&scenario)?, list_operators(0..4));
+        run_until_handover(&mut cluster)?;
+        if has_document {
+            stop_operators(&mut cluster, &founders);
+            assert!(
+                cluster
+                    .restart_registry(&founders)?
+                    .0
+                    .document
+                    .is_base_final
+            );
+            start_operators(&mut cluster, &founders)?;
+        }
+        reboot_operators(&mut cluster, &list_operators(0..2))?;
+        cluster.run_for(2_000)?;
+        assert!(
+            !cluster.has_switched(OperatorId(3)),
+            "an unconfirmed operator has signed the handover"
+        );
+        cluster.run_until(5_000, |cluster| cluster.has_switched(OBSERVER))?;
+        assert!(!cluster.get_disks(OBSERVER).witness.lock().is_confirmed);
+        run_until_all_sign(&mut cluster, &list_operators(0..5), 10_000)?;
+    }
+    Ok(())
 }
 
 #[test]

@@ -169,7 +169,6 @@ fn run_on_operator<T>(
         locked.secrets.clone(),
         witness,
         archive,
-        get_unix_ms(),
     )
     .and_then(run_step)
     .map_err(convert_error)

@@ -24,6 +24,44 @@ fn keep_copy_restriction_if_an_old_document_is_applied_again() -> Result<(), Vio
 }
 
 #[test]
+fn confirm_nobody_by_an_old_document_after_a_start_with_a_past_clock() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
+    let (quorum, backup_ms) = (list_operators(0..3), cluster.get_unix_ms());
+    let copies = copy_disks(&mut cluster, &quorum);
+    let restore_quorum = |cluster: &mut Cluster| {
+        stop_operators(cluster, &quorum);
+        for (id, copy) in quorum.iter().zip(&copies) {
+            backups::restore_and_reboot(cluster.get_disks(*id), copy.copy_files());
+        }
+        start_operators(cluster, &quorum)?;
+        cluster.run_until_halted(&quorum)?;
+        stop_operators(cluster, &quorum);
+        Ok::<_, Violation>(())
+    };
+    cluster.run_for(3_000)?;
+    stop_operators(&mut cluster, &(&all - &quorum));
+    restore_quorum(&mut cluster)?;
+    let (file, endorsements) = cluster.restart_registry(&quorum)?;
+    assert_eq!(file.document.lost_height, vidalia_replica::UNKNOWN_HEIGHT);
+    start_operators(&mut cluster, &quorum)?;
+    run_until_signing(&mut cluster, &quorum)?;
+    restore_quorum(&mut cluster)?;
+    for id in &quorum {
+        assert_refusal(
+            endorse_document(&cluster, id.0, &file),
+            "neither keeps nor declares lost",
+        );
+        cluster
+            .open_stopped_operator(*id)?
+            .build_report(backup_ms)?;
+        (cluster.open_stopped_operator(*id)?).apply_document(&file, &endorsements)?;
+        assert!(!cluster.get_disks(*id).witness.lock().is_confirmed);
+    }
+    Ok(())
+}
+
+#[test]
 fn keep_transfer_if_newcomers_restore_copies_from_before_their_first_start() {
     let scenario = build_idle_scenario(0, 4);
     let (mut cluster, founders) = (Cluster::open(&scenario).unwrap(), list_operators(0..4));

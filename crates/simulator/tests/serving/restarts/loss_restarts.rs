@@ -300,8 +300,7 @@ fn resume_signer_of_lost_blocks_from_an_empty_disk_after_a_switch() -> Result<()
 }
 
 #[test]
-#[should_panic(expected = "known issue: the acknowledgment of a lost transfer still verifies")]
-fn invalidate_acknowledgment_of_a_transfer_that_is_declared_lost() {
+fn verify_acknowledgment_of_a_transfer_that_is_declared_lost() {
     let mut scenario = build_idle_scenario(0, 4);
     scenario.setup.has_real_signatures = true;
     let (mut cluster, restored) = (Cluster::open(&scenario).unwrap(), list_operators(0..3));
@@ -321,11 +320,8 @@ fn invalidate_acknowledgment_of_a_transfer_that_is_declared_lost() {
     run_until_signing(&mut cluster, &restored).unwrap();
     let group_key = cluster.get_governance(OBSERVER).unwrap().get_group_key();
     let group_key = GroupKey::parse(&group_key.unwrap()).unwrap();
-    let is_valid = verify_acknowledgment(&group_key, &acknowledgment, &id).is_ok();
-    assert!(
-        !is_valid || get_receipt_version(&cluster, OBSERVER, 1) == 1,
-        "known issue: the acknowledgment of a lost transfer still verifies"
-    );
+    verify_acknowledgment(&group_key, &acknowledgment, &id).unwrap();
+    assert_eq!(get_receipt_version(&cluster, OBSERVER, 1), 0);
 }
 
 #[test]
