@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tokio::time::{Instant, timeout_at};
-use vidalia_types::{PublicKey, RegistryId, get_quorum, signed_history::CommitteeProof};
+use vidalia_types::{PublicKey, RegistryId, get_fault_limit, get_quorum, signed_history::CommitteeProof};
 use vidalia_verify::MAX_CHECKPOINT_AGE_MS;
 
 use crate::{
@@ -24,6 +24,10 @@ struct CommitteeExchange<'a> {
     client: &'a Client,
     /// The exchange ends at a proof whose quorum exceeds this number of URLs.
     url_count: usize,
+    /// Number of the called URLs that can be faulty.
+    url_fault_limit: usize,
+    /// The URLs that have sent each list of identity keys.
+    senders: Tally<Vec<PublicKey>>,
     /// Set by the first proof that is not fresh.
     needs_signatures: bool,
     signers: Tally<Vec<PublicKey>>,
@@ -32,7 +36,24 @@ struct CommitteeExchange<'a> {
 }
 
 impl CommitteeExchange<'_> {
-    fn evaluate_reply(&mut self, reply: Reply) -> Result<(ProvedCommittee, bool), Verdict> {
+    /// A committee may have grown since `proved`, and its faulty members may outnumber the fault limit
+    /// of that time. A slow clock hides the age of the proof, so an honest operator must have sent it.
+    fn check_senders(&self, proved: &ProvedCommittee, sender_count: usize) -> Result<(), Verdict> {
+        let (member_count, limit) = (proved.get_member_count(), self.url_fault_limit);
+        match get_fault_limit(member_count) >= limit || sender_count > limit {
+            true => Ok(()),
+            false => Err(Verdict::Unconfirmed(format!(
+                "{sender_count} operators prove a committee of only {member_count} members, expected {}",
+                limit + 1
+            ))),
+        }
+    }
+
+    fn evaluate_reply(
+        &mut self,
+        operator: usize,
+        reply: Reply,
+    ) -> Result<(ProvedCommittee, bool), Verdict> {
         let body = reply
             .content
             .map_err(|error| match error.code.is_transient() {
@@ -47,7 +68,9 @@ impl CommitteeExchange<'_> {
             age_ms <= MAX_CHECKPOINT_AGE_MS,
             get_quorum(proved.get_member_count()),
         );
+        let sender_count = (self.senders).add_answer(operator, proved.list_identity_keys());
         if is_fresh || quorum > self.url_count {
+            self.check_senders(&proved, sender_count)?;
             return Ok((proved, is_fresh));
         }
         self.needs_signatures = true;
@@ -58,6 +81,7 @@ impl CommitteeExchange<'_> {
         }
         let member = proved.verify_statement(reply.statement.as_ref())?;
         let count = self.signers.add_answer(member, proved.list_identity_keys());
+        self.check_senders(&proved, sender_count)?;
         (count >= quorum).then_some((proved, true)).ok_or_else(|| {
             Verdict::Unconfirmed(format!(
                 "period {period} ended {age_ms} ms ago, and {count} of its members state it, expected {quorum}"
@@ -76,8 +100,8 @@ impl Exchange for CommitteeExchange<'_> {
         }
     }
 
-    fn handle_reply(&mut self, _operator: usize, reply: Reply) -> Verdict {
-        match self.evaluate_reply(reply) {
+    fn handle_reply(&mut self, operator: usize, reply: Reply) -> Verdict {
+        match self.evaluate_reply(operator, reply) {
             Ok(result) => self.result = Some(result),
             Err(verdict) => return verdict,
         }
@@ -148,6 +172,8 @@ impl Client {
         let mut exchange = CommitteeExchange {
             client: self,
             url_count,
+            url_fault_limit: get_fault_limit(driver.transport.get_operator_count()),
+            senders: Tally::new(),
             needs_signatures: false,
             signers: Tally::new(),
             result: None,

@@ -110,16 +110,27 @@ export class OperatorPool {
     return this.#memberDriver;
   }
 
-  /** Former members keep their keys, so an old proof needs the signatures of a quorum. */
+  /**
+   * Former members keep their keys, so an old proof needs the signatures of a quorum.
+   *
+   * A committee may have grown, and a slow clock hides the age of a proof. One that tolerates fewer
+   * faults than the operators of `driver` must therefore come from an honest one of them.
+   */
   async #fetchCurrentCommittee(driver: FailoverDriver, deadlineMs: number): Promise<Committee> {
-    const [signers, apiUrls] = [new Tally(), new Set<string>()];
+    const [signers, senders, apiUrls] = [new Tally(), new Tally(), new Set<string>()];
     let newest: Committee | undefined;
     const acceptResponse = (response: unknown, { apiUrl, signature }: Call) => {
       const committee = verifyCommitteeProof(this.verifier, response);
       const { period, identityKeys, quorum } = committee;
-      if (getAgeMs(period, this.getCorrectedTimeMs()) <= MAX_CHECKPOINT_AGE_MS) return committee;
       const member = findMember(committee, signature);
-      if (member && signers.addAnswer(member, identityKeys.join()) >= quorum) return committee;
+      const signerCount = member ? signers.addAnswer(member, identityKeys.join()) : 0;
+      const senderCount = senders.addAnswer(apiUrl, identityKeys.join());
+      if (Math.max(committee.agreementCount, senderCount) < driver.agreementCount)
+        throw new UnconfirmedError(
+          `${senderCount} operators prove a committee of only ${identityKeys.length} members, expected ${driver.agreementCount}`,
+        );
+      const ageMs = getAgeMs(period, this.getCorrectedTimeMs());
+      if (ageMs <= MAX_CHECKPOINT_AGE_MS || signerCount >= quorum) return committee;
       if (!newest || newest.period < period) newest = committee;
       if (driver === this.listed && apiUrls.add(apiUrl).size >= driver.agreementCount) {
         const memberDriver = this.#selectDriver(newest);

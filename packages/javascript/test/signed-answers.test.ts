@@ -115,6 +115,19 @@ test("require a quorum of an old committee", async (context) => {
   assert.equal(await runRead(former, findOutcome), "unavailable");
 });
 
+// With a slow clock, the proof of the 4 founders looks fresh. Of 7 members, 2 may be faulty.
+test("accept a smaller committee only from more listed operators than can be faulty", async (context) => {
+  const refuse = refuseWith("not_ready");
+  const silent = routeByPath({ [COMMITTEE_PATH]: refuse, ...reportHistory({}, () => refuse) });
+  const checkFounders = async (respondingCount: number, timeoutMs: number) => {
+    const behaviors = Array<Behavior>(7).fill(silent).fill(OPERATOR, 0, respondingCount);
+    const client = await createClient(context, behaviors, timeoutMs, 0, { members: [0, 1, 2, 3] });
+    return runRead(client, findOutcome);
+  };
+  assert.equal(await checkFounders(3, 20_000), "expired");
+  assert.equal(await checkFounders(2, 2_000), "unavailable");
+});
+
 test("count no removed operator toward an expiry", async (context) => {
   const silent = routeByPath(reportHistory({}, () => refuseWith("not_ready")));
   const behaviors = [silent, silent, silent, OPERATOR, OPERATOR];

@@ -131,6 +131,18 @@ def test_require_quorum_of_old_committee(
     assert run_read(client, "expiry") == expected
 
 
+@pytest.mark.parametrize(("responding_count", "expected"), [(3, "expired"), (2, "unavailable")])
+def test_accept_smaller_committee_only_from_more_listed_operators_than_can_be_faulty(
+    create_client: ClientFactory, responding_count: int, expected: str
+) -> None:
+    """With a slow clock, the proof of the 4 founders looks fresh. Of 7 members, 2 may be faulty."""
+    operators = [report_history(EXPIRED_HISTORY)] * responding_count
+    operators += [{COMMITTEE_PATH: [NOT_READY], HISTORY_PATH: [NOT_READY]}] * (7 - responding_count)
+    timeout_s = 20 if expected == "expired" else 2
+    client = create_client(*operators, members=range(4), timeout_s=timeout_s)
+    assert run_read(client, "expiry") == expected
+
+
 def test_count_no_removed_operator_toward_expiry(create_client: ClientFactory) -> None:
     operators = [{HISTORY_PATH: [NOT_READY]}] * 3 + [report_history(EXPIRED_HISTORY)] * 2
     assert run_read(create_client(*operators), "expiry") == "expired"

@@ -86,6 +86,29 @@ async fn accept_no_past_committee_on_the_word_of_its_removed_members() {
     check_unavailable(find_request(&cluster.client).await);
 }
 
+/// With a slow clock, the proof of the 4 founders looks fresh. Of today's 7 members, 2 may be faulty.
+#[tokio::test(start_paused = true)]
+async fn accept_smaller_committee_only_from_more_listed_operators_than_can_be_faulty() {
+    start_stepped_clock();
+    let check_founders = async |responding_count: usize, age_ms| {
+        let mut behaviors = [Behavior::Frozen; 7];
+        behaviors[..responding_count].fill(Behavior::Denying);
+        let cluster = Cluster::start_servers(&behaviors, &[]).await;
+        edit_membership(&cluster, |membership| {
+            membership.members.truncate(4);
+            membership.age_ms = age_ms;
+        });
+        let request = create_request(0);
+        (cluster.client)
+            .find_request(&request.id, Some(request.expires_at_ms))
+            .await
+    };
+    check_unavailable(check_founders(2, 0).await);
+    for age_ms in [0, HOUR_MS] {
+        assert_eq!(check_founders(3, age_ms).await, Ok(RequestLookup::Expired));
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn accept_no_refusal_or_expiry_from_one_member_under_four_urls() {
     start_stepped_clock();

@@ -118,15 +118,25 @@ class OperatorPool:
         return driver
 
     def _fetch_current_committee(self, driver: FailoverDriver, deadline_ms: int) -> Committee:
-        """Former members keep their keys, so an old proof needs the signatures of a quorum."""
-        signers, committees = Tally(), dict[str, Committee]()
+        """Former members keep their keys, so an old proof needs the signatures of a quorum.
+
+        A committee may have grown, and a slow clock hides the age of a proof. One that tolerates
+        fewer faults than the operators of `driver` must therefore come from an honest one of them.
+        """
+        signers, senders, committees = Tally(), Tally(), dict[str, Committee]()
 
         def accept_response(response: object, call: Call) -> Committee | FailoverDriver:
             committee = committees[call.api_url] = verify_committee_proof(self._verifier, response)
-            if get_age_ms(committee.period, self._get_corrected_time_ms()) <= MAX_CHECKPOINT_AGE_MS:
-                return committee
-            member = committee.find_member(call.signature)
-            if member and signers.add_answer(member, committee.identity_keys) >= committee.quorum:
+            keys, member = committee.identity_keys, committee.find_member(call.signature)
+            signer_count = signers.add_answer(member, keys) if member else 0
+            sender_count = senders.add_answer(call.api_url, keys)
+            if max(committee.agreement_count, sender_count) < driver.agreement_count:
+                raise UnconfirmedError(
+                    f"{sender_count} operators prove a committee of only {len(keys)} members, "
+                    f"expected {driver.agreement_count}"
+                )
+            age_ms = get_age_ms(committee.period, self._get_corrected_time_ms())
+            if age_ms <= MAX_CHECKPOINT_AGE_MS or signer_count >= committee.quorum:
                 return committee
             if driver is self.listed and len(committees) >= driver.agreement_count:
                 newest = max(committees.values(), key=lambda other: other.period)
