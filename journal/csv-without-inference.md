@@ -35,3 +35,11 @@ Other cells may cause a refusal, and never select a reading. docs/clerk.md lists
 - The cache of issued numbers has a further map, so each site verifies its receipts once more.
 - A total whose number resembles the others, or a rounded one whose label has a digit and is not
   English, cannot be told from a receipt. `--expect-total` finds it.
+
+## Two gaps that a later test found
+
+- LibreOffice Calc with German or Brazilian settings saves the `37.421` t of an export as `37421`,
+  and the import accepted 37,421 t: the check against `terms` covered only further parts. A single row
+  above its terms is now refused too. The cost is that an export used as a template needs its `terms` cleared.
+- Subtotals `Summe 1` and `Summe 2` share a prefix, so neither was a candidate. A prefix now marks
+  subtotals if at least two of its rows, and all but one, are the sum of the section beside them.

@@ -141,9 +141,9 @@ fn refuse_unconfirmed_numbers(book: &mut Book) {
             let cause = "this has no digit or names a total, so the row may be a row of totals";
             return Some(cause.to_owned());
         }
-        if sum_lines.binary_search(&line).is_ok() {
-            let cause = "no other number starts like this one and the quantity is the sum of other \
-                         rows, so the row may be a row of totals";
+        if sum_lines.contains(&line) {
+            let cause = "this does not start like the other numbers and the quantity is the sum of \
+                         other rows, so the row may be a row of totals";
             return Some(cause.to_owned());
         }
         let lines = &key_lines[&build_ungrouped_key(number)];
@@ -250,20 +250,27 @@ impl BookParser<'_> {
             .nth(suffix_index)
     }
 
-    /// Refuses a further part of a receipt with which the parts exceed the quantity at issue.
+    /// Refuses a row that exceeds the quantity at issue, alone or with the earlier parts of its receipt.
     fn check_part_masses(
         &mut self,
         mass: Mass,
         issued_mass: Option<Mass>,
         cells: &mut Cells,
     ) -> Option<()> {
+        if issued_mass.is_some_and(|issued_mass| mass > issued_mass) {
+            let message = "this exceeds the quantity in the row's terms; a spreadsheet may have \
+                           read its decimal point as a thousands separator; correct it, or clear \
+                           the terms if it is right";
+            cells.report_error("quantity", message);
+            return None;
+        }
         let Some((key, issued_mass)) = build_issue_key(cells).zip(issued_mass) else {
             return Some(());
         };
         let sum = *(self.part_masses.entry(key))
             .and_modify(|sum| *sum += mass)
             .or_insert(mass);
-        if sum > issued_mass.max(mass) {
+        if sum > issued_mass {
             let message = "the rows with this number exceed the quantity in their terms; keep \
                            either the original or its parts";
             cells.report_error("receipt_number", message);

@@ -3,7 +3,7 @@
 //! A sum alone identifies none, because loads of 25, 25 and 50 t are valid. The receipt number must
 //! also be unlike the others.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use vidalia_types::{CommodityId, Mass};
 
@@ -53,10 +53,49 @@ fn compute_nominal_mass(entry: &Entry) -> Mass {
     Mass::parse(&amount, unit, CommodityId::default()).unwrap_or(entry.mass)
 }
 
+/// Returns the lines of the `rows` that look like totals or subtotals.
+pub(crate) fn find_sum_lines(rows: &[Row<Entry>]) -> BTreeSet<usize> {
+    BTreeSet::from_iter([find_unique_sum_lines(rows), find_subtotal_lines(rows)].concat())
+}
+
+/// Returns the lines of numbered subtotals, such as `Summe 1` and `Summe 2`: several rows with one
+/// prefix, each the sum of the rows up to the previous or the next of them. One more row with that
+/// prefix may be no such sum, as a grand total is not.
+fn find_subtotal_lines(rows: &[Row<Entry>]) -> Vec<usize> {
+    let mut prefix_indexes = BTreeMap::<String, Vec<usize>>::new();
+    // The sum of the rows before each index.
+    let mut running_masses = vec![Mass::default()];
+    for (index, row) in rows.iter().enumerate() {
+        (prefix_indexes.entry(get_prefix(&row.value)).or_default()).push(index);
+        let masses = [running_masses[index], compute_nominal_mass(&row.value)];
+        running_masses.push(masses.into_iter().sum());
+    }
+    let is_total = |index: usize, start: usize, end: usize| {
+        let masses = [
+            running_masses[start],
+            compute_nominal_mass(&rows[index].value),
+        ];
+        end - start > 1 && running_masses[end] == masses.into_iter().sum()
+    };
+    let mut lines = Vec::new();
+    for indexes in prefix_indexes.values() {
+        let starts = [0].into_iter().chain(indexes.iter().map(|index| index + 1));
+        let ends = indexes[1..].iter().copied().chain([rows.len()]);
+        let sums = (indexes.iter().zip(starts.zip(ends))).filter(|&(&index, (start, end))| {
+            is_total(index, start, index) || is_total(index, index + 1, end)
+        });
+        let sum_lines = Vec::from_iter(sums.map(|(index, _)| rows[*index].line));
+        if sum_lines.len() > 1 && sum_lines.len() + 1 >= indexes.len() {
+            lines.extend(sum_lines);
+        }
+    }
+    lines
+}
+
 /// Returns the lines of the `rows` whose number has a unique prefix and whose quantity is a sum: of
 /// all other rows, of those of its commodity, or of the rows without a unique prefix, be it all of
 /// them or the adjacent ones above or below.
-pub(crate) fn find_sum_lines(rows: &[Row<Entry>]) -> Vec<usize> {
+fn find_unique_sum_lines(rows: &[Row<Entry>]) -> Vec<usize> {
     let mut prefix_counts = BTreeMap::<String, usize>::new();
     for row in rows {
         *prefix_counts.entry(get_prefix(&row.value)).or_default() += 1;

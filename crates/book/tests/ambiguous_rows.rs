@@ -76,6 +76,20 @@ fn refuse_repeated_number_of_rows_that_cannot_be_parts() {
     assert_eq!(check_rows("", &[25, 25]), [3]);
 }
 
+/// LibreOffice with German settings saves the `37.421` of an export as `37421`.
+#[test]
+fn refuse_exported_row_above_the_quantity_in_its_terms() {
+    let terms = r#""{""quantity"":""37.421"",""unit"":""t""}""#;
+    for (columns, cells) in [("terms", ""), ("receipt_id,serial,terms", "100,5,")] {
+        let check_quantity = |quantity: &str| {
+            let row = format!("A-17,42,corn,2,{quantity},t,2026-10-14,{cells}{terms}");
+            list_error_lines(&format!("{HEADER},{columns}\n{row}"))
+        };
+        assert!(check_quantity("37.421").is_empty());
+        assert_eq!(check_quantity("37421"), [2], "{columns}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "known issue: a valid row is refused")]
 fn read_quantity_before_a_pledgee_of_three_digits() {
@@ -349,7 +363,7 @@ fn refuse_localized_error_value_or_total_label() {
 }
 
 #[test]
-fn refuse_sum_only_if_its_number_has_a_unique_prefix() {
+fn refuse_sum_only_if_its_number_has_a_prefix_of_totals() {
     for (rows, expected_lines) in [
         ("A1 corn 25|A2 corn 25|A3 corn 50", &[][..]),
         ("A1 corn 25|A2 corn 25|B1 corn 50|B2 corn 50", &[]),
@@ -363,6 +377,18 @@ fn refuse_sum_only_if_its_number_has_a_unique_prefix() {
         (
             "A1 corn 1|A2 corn 2|Nord1 corn 3|A3 corn 4|A4 corn 5|Ost1 corn 9|Alle1 corn 12",
             &[4, 7, 8],
+        ),
+        (
+            "A1 corn 1|A2 corn 2|Summe1 corn 3|A3 corn 4|A4 corn 5|Summe2 corn 9|Summe3 corn 12",
+            &[4, 7],
+        ),
+        (
+            "Silo1 corn 3|A1 corn 1|A2 corn 2|Silo2 corn 9|A3 corn 4|A4 corn 5",
+            &[2, 5],
+        ),
+        (
+            "A1 corn 1|A2 corn 2|B1 corn 3|A3 corn 4|A4 corn 5|B2 corn 8",
+            &[],
         ),
     ] {
         let mut text = "receipt_number,commodity,quantity,unit,holder,grade,issue_date".to_owned();

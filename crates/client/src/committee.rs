@@ -3,7 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use tokio::time::{Instant, timeout_at};
-use vidalia_types::{PublicKey, RegistryId, get_fault_limit, get_quorum, signed_history::CommitteeProof};
+use vidalia_types::{
+    PublicKey, RegistryId, get_fault_limit, get_quorum, signed_history::CommitteeProof,
+};
 use vidalia_verify::MAX_CHECKPOINT_AGE_MS;
 
 use crate::{
