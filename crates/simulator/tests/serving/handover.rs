@@ -5,7 +5,7 @@ use std::{cell::Cell, ops::Range};
 use vidalia_consensus::{Body, Proposal};
 use vidalia_governance::GovernanceOperation;
 use vidalia_replica::{Message, Restriction};
-use vidalia_simulator::{Delivery, Envelope};
+use vidalia_simulator::{Delivery, Envelope, Property};
 use vidalia_sync::{BlockHolders, Message as SyncMessage};
 use vidalia_types::{Epoch, Height, ProtocolVersion};
 
@@ -361,4 +361,51 @@ fn start_next_epoch_within_300_ms_of_the_final_proposal() -> Result<(), Violatio
         assert!(duration_ms <= 300, "{version:?}: {duration_ms} ms");
     }
     Ok(())
+}
+
+/// Replaces three members while the fourth is absent. One newcomer and two removed members stop before
+/// the next committee has signed. Returns whether it signs once the absent member has returned.
+fn return_after_removed_members_have_left(version: ProtocolVersion) -> Result<bool, Violation> {
+    let scenario = build_versioned_scenario(0, 4, version);
+    let (mut cluster, absent) = (Cluster::open(&scenario)?, OperatorId(3));
+    cluster.stop_operator(absent);
+    let newcomers = OperatorSet::from_iter((0..3).map(|_| cluster.create_newcomer()));
+    cluster.propose_membership(&newcomers, &list_operators(0..3));
+    cluster.set_filter(|envelope| match envelope.message {
+        Message::Consensus(message)
+            if message.epoch > Epoch(1) && matches!(message.body, Body::Vote { .. }) =>
+        {
+            Delivery::Drop
+        }
+        Message::Signing(_) if envelope.from.0 >= 4 => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    cluster.run_until(80_000, |cluster| {
+        newcomers.iter().all(|id| cluster.has_switched(*id))
+    })?;
+    cluster.run_for(1_000)?;
+    stop_operators(&mut cluster, &[1, 2, 6].map(OperatorId).into());
+    cluster.set_filter(|_| Delivery::Deliver);
+    cluster.upgrade_operators()?;
+    cluster.start_operator(absent)?;
+    match cluster.run_until_checkpoint(&list_operators(3..6), 60_000) {
+        Err(violation) if violation.property == Property::Recovery => Ok(false),
+        result => result.map(|()| true),
+    }
+}
+
+#[test]
+fn fetch_handover_after_removed_members_have_left() {
+    assert!(return_after_removed_members_have_left(ProtocolVersion::V4).unwrap());
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: an old final block needs a quorum of the previous committee"
+)]
+fn fetch_final_block_of_an_earlier_release_after_removed_members_have_left() {
+    assert!(
+        return_after_removed_members_have_left(ProtocolVersion::V3).unwrap(),
+        "known issue: an old final block needs a quorum of the previous committee"
+    );
 }
