@@ -54,3 +54,10 @@ Each member sends three short messages to every other one for each switch. A res
 - A model that tested real processes found two halts. `draft` chose a final base although a restored quorum can endorse only a loss. And members that
   had applied such a document counted as pending, so they confirmed no rebooted one.
 - `remove_stored_exclusion_of_a_superseded_document` had passed only while a snapshot from before the restart was still offered.
+- The record of an applied final base raised the ancestry bound to a restart number that no block has, so a lagging member fetched nothing.
+
+## Open
+
+Seed 1000700419 halts. A final block of an earlier release has no handover, so fetching it needs replies from a quorum of the previous committee until the
+next one has signed. Accepting it without them would let an absent operator follow an abandoned one again.
+`fetch_final_block_of_an_earlier_release_after_removed_members_have_left` is expected to fail.

@@ -7,7 +7,7 @@
 //! Invariant: an operator accepts no abandoned block of a restart that `f + 1` honest members had
 //! applied before they reported. That includes each restart under which a quorum has voted.
 
-use vidalia_types::{Committee, Epoch, OperatorId, RestartId, get_fault_limit};
+use vidalia_types::{Committee, Epoch, OperatorId, RestartId, Round, get_fault_limit};
 
 use crate::{ChainGuard, ChainReport, SignedBlock};
 
@@ -28,7 +28,12 @@ impl RestartBound {
 impl SignedBlock {
     /// Returns a consensus epoch in which the chain has a block. A document with a final base adds none.
     pub(crate) fn get_chain_id(&self) -> RestartId {
-        match self.is_final && self.round.is_restart() {
+        // Only the endorsements of a document are votes in the view of its restart round.
+        let first_round = Round {
+            index: 0,
+            ..self.round
+        };
+        match self.is_final && first_round.is_restart() {
             true => RestartId::from_epoch(self.epoch),
             false => self.get_restart_id(),
         }

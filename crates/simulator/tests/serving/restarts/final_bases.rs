@@ -298,3 +298,20 @@ fn declare_loss_if_a_quorum_is_restored_while_a_final_block_awaits_its_handover(
     start_operators(&mut cluster, &members)?;
     run_until_signing(&mut cluster, &members)
 }
+
+/// No block has the number of the document, so that number must not bound what the member fetches.
+#[test]
+fn fetch_ancestors_of_a_final_base_after_applying_its_document() -> Result<(), Violation> {
+    let (scenario, members) = (build_idle_scenario(0, 4), list_operators(0..4));
+    let (mut cluster, endorsers) = (Cluster::open(&scenario)?, list_operators(0..3));
+    let lagging = OperatorId(3);
+    let backup = cluster.get_disks(lagging).copy_files();
+    let newcomers = withhold_handover(&mut cluster, None)?;
+    stop_operators(&mut cluster, &members);
+    cluster.set_filter(|_| Delivery::Deliver);
+    let (file, endorsements) = cluster.restart_registry(&endorsers)?;
+    cluster.restore_data(lagging, backup);
+    assert!(!(cluster.open_stopped_operator(lagging)?).apply_document(&file, &endorsements)?);
+    start_operators(&mut cluster, &list_operators(1..4))?;
+    run_until_signing(&mut cluster, &newcomers)
+}
