@@ -51,6 +51,8 @@ I tried for a while to avoid the expiry of proposals, because it makes safety be
 - A leader that drops old votes by its own monotonic clock needs a bound above the slowest round, which is 77 s with the largest timeout.
 
 Voters already refuse blocks over four timeouts old. Using that costs 2.9 s after each reboot, and one field that keeps the bound from growing.
+My first version waited for four of the *current* timeouts. In seed 3100711 a faulty member complained without voting while the quorum needed the rebooted one, so the timeout grew faster
+than the uptime. A confirmer now applies the configured timeout, but only once for each asker between two commits, because each time can cost a slow proposal.
 
 ## Where the file is
 

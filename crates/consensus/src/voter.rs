@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use vidalia_types::{
-    BatchReference, Block, BlockHash, Height, Now, ParsedBatch, Round, SafetyState, TokenBucket,
-    VoteData,
+    BatchReference, Block, BlockHash, Height, Now, OperatorId, ParsedBatch, Round, SafetyState,
+    TokenBucket, VoteData,
     limits::{MAX_CLOCK_OFFSET_MS, PERIOD_MS},
 };
 
@@ -82,8 +82,10 @@ pub(crate) struct Voter {
     /// When to request missing batches; `None` once the candidate is voted for or dropped.
     fetch_ms: Option<u64>,
     pace: TokenBucket,
-    /// The time and the result of the last `expire_proposals`.
+    /// The time and the result of the last `fix_max_age_ms`.
     expiry: Option<(u64, u64)>,
+    /// The committed height at which proposals last expired early for each peer.
+    early_expiries: BTreeMap<OperatorId, Height>,
     /// Whether this operator has voted in the epoch since it started.
     pub has_voted: bool,
 }
@@ -95,6 +97,7 @@ impl Voter {
             fetch_ms: None,
             pace: TokenBucket::new(2_000 / round_interval_ms + EXTRA_VOTES, EXTRA_VOTES),
             expiry: None,
+            early_expiries: BTreeMap::new(),
             has_voted: false,
         }
     }
@@ -116,10 +119,27 @@ impl Voter {
     }
 
     /// Returns the age above which a block gets no vote, not even after `timeout_ms` has grown.
-    pub fn expire_proposals(&mut self, now_ms: u64, timeout_ms: u64) -> u64 {
+    fn fix_max_age_ms(&mut self, now_ms: u64, timeout_ms: u64) -> u64 {
         let max_age_ms = self.get_max_age_ms(now_ms, timeout_ms);
         self.expiry = Some((now_ms, max_age_ms));
         max_age_ms
+    }
+
+    /// Returns whether no block that is now `age_ms` old will get a vote. Faulty members can make
+    /// `timeout_ms` grow while the quorum waits for `peer`, so the configured timeout applies for it.
+    /// That may cost a slow proposal, and so happens once for each peer at each `committed_height`.
+    pub fn try_expire_proposals(
+        &mut self,
+        context: &Context,
+        now_ms: u64,
+        (timeout_ms, committed_height): (u64, Height),
+        (peer, age_ms): (OperatorId, u64),
+    ) -> bool {
+        let configured_ms = context.local.parameters.leader_timeout_ms;
+        age_ms > self.fix_max_age_ms(now_ms, timeout_ms)
+            || (age_ms > MAX_AGE_TIMEOUTS * configured_ms
+                && self.early_expiries.insert(peer, committed_height) != Some(committed_height)
+                && age_ms > self.fix_max_age_ms(now_ms, configured_ms))
     }
 
     pub fn is_undecided(&self) -> bool {

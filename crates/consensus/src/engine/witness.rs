@@ -33,8 +33,13 @@ impl Consensus {
         if !self.probe_budgets.try_take(now_ms, peer, 1) {
             return None;
         }
-        let max_age_ms = (self.voter).expire_proposals(now_ms, self.monitor.get_timeout_ms());
-        let is_settled = self.is_authoritative() && uptime_ms > max_age_ms + MAX_CLOCK_LEAD_MS;
+        let is_settled = self.is_authoritative()
+            && self.voter.try_expire_proposals(
+                &self.context,
+                now_ms,
+                (self.monitor.get_timeout_ms(), self.chain.committed.height),
+                (peer, uptime_ms.saturating_sub(MAX_CLOCK_LEAD_MS)),
+            );
         Some((self.safety.view_certificate, self.chain.highest, is_settled))
     }
 

@@ -55,6 +55,54 @@ fn resume_unattended_after_each_reboot_that_leaves_over_a_third_running() -> Res
 }
 
 #[test]
+fn confirm_on_time_although_the_leader_timeout_has_grown() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let mut cluster = Cluster::open(&scenario)?;
+    cluster.set_filter(|envelope| match envelope.message {
+        Message::Consensus(message) if matches!(message.body, Body::Vote { .. }) => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    cluster.run_until(120_000, |cluster| {
+        let status = cluster.get_frontend(OperatorId(1)).unwrap().get_status();
+        status.consensus.as_ref().unwrap().leader_timeout_ms >= 4_800
+    })?;
+    // A return after 2 s of silence would restore the timeout.
+    cluster.reboot_operator(OBSERVER)?;
+    cluster.run_until(4_000, |cluster| {
+        let status = cluster.get_frontend(OBSERVER).unwrap().get_status();
+        (status.consensus.as_ref()).is_some_and(|consensus| consensus.is_voting)
+    })
+}
+
+#[test]
+fn fetch_snapshot_below_the_last_vote_of_the_witness() -> Result<(), Violation> {
+    let mut scenario = build_idle_scenario(0, 4);
+    scenario.should_prune_history = true;
+    let (mut cluster, restored) = (Cluster::open(&scenario)?, list_operators(0..2));
+    let backups = Vec::from_iter(
+        restored
+            .iter()
+            .map(|id| cluster.get_disks(*id).copy_files()),
+    );
+    cluster.run_for(120_000)?;
+    stop_operators(&mut cluster, &restored);
+    for (id, backup) in restored.iter().zip(backups) {
+        cluster.restore_data(*id, backup);
+    }
+    start_operators(&mut cluster, &restored)?;
+    run_until_all_sign(&mut cluster, &list_operators(0..4), 30_000)?;
+    assert_eq!(
+        cluster
+            .get_frontend(OBSERVER)
+            .unwrap()
+            .get_status()
+            .rebuild_count,
+        1
+    );
+    Ok(())
+}
+
+#[test]
 fn wait_for_over_a_third_of_the_administrators_after_a_reboot_of_all() -> Result<(), Violation> {
     let scenario = build_idle_scenario(0, 7);
     let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..7));
