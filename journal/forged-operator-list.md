@@ -1,6 +1,6 @@
 # A registry file from a faulty operator gives false answers
 
-Suspected by a model that read the documents, and shown by one that tested the clients. It is fixed for the outcome of a request, and open for other answers.
+Suspected by a model that read the documents, and shown by one that tested the clients. It is fixed for the outcome of a request, and by [signed answers](signed-answers.md) for all others.
 
 ## Symptom
 
