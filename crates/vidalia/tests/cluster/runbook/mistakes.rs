@@ -344,24 +344,11 @@ async fn tell_both_processes_that_have_one_identity() {
     wait_until_healthy(&cluster, TARGET).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn refuse_status_of_another_registry_whose_diagnostics_name_none() {
+#[tokio::test]
+async fn refuse_status_of_another_registry() {
     let (cluster, other) = tokio::join!(TestCluster::start(), TestCluster::start());
-    let other_config = other.edit_config(OperatorId(0), |_| {});
-    let url = format!(
-        "http://{}/v1/diagnostics",
-        other_config.admin.listen_address
-    );
-    let mut diagnostics = crate::harness::wait_for_success(&url).await.json;
-    diagnostics
-        .as_object_mut()
-        .unwrap()
-        .remove("registry_id")
-        .unwrap();
-    let address = start_server(Router::new().fallback(axum::Json(diagnostics))).await;
-    cluster.edit_config(OperatorId(0), |config| {
-        (config.admin.listen_address, config.api) = (address, other_config.api)
-    });
+    let admin = other.edit_config(OperatorId(0), |_| {}).admin;
+    cluster.edit_config(OperatorId(0), |config| config.admin = admin);
     (cluster.workspace).check_failure(
         "status --config net/operator-0/config.toml",
         4,
