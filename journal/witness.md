@@ -69,6 +69,7 @@ The record is read, edited and written under `flock` at every update. That needs
 At first, applying a document confirmed an operator if its excluded periods reached the time at which the witness was found missing. A model that tested real
 processes forked that: a quorum restored the same backup a second time, started once with a past clock, and applied the old document again. 33 periods got two roots.
 Now only a document that the operator has endorsed under its present witness confirms it, and it endorses only after a report of its own.
+A document that also resets the time excludes future periods, so it passed that check when administrators endorsed it a second time. It must now resume no earlier than the report.
 
 The same tests found two halts at a final block. Operators that had applied a document with a final base stayed `restart_pending`, and confirmed nobody; they now do.
 And such a document can declare no loss, so unconfirmed operators could never endorse it. `draft` now chooses a loss in that case.

@@ -9,6 +9,15 @@ use super::{
     files::{OperatorReport, RestartFile, UNKNOWN_HEIGHT},
 };
 
+/// Returns the latest time to which an unconfirmed operator would reset, or 0. It may have signed
+/// any period until its report.
+fn find_unknown_reset_ms(reports: &[OperatorReport]) -> u64 {
+    (reports.iter())
+        .filter(|report| report.signed_height == UNKNOWN_HEIGHT)
+        .filter_map(|report| report.time_reset)
+        .fold(0, |latest_ms, reset| latest_ms.max(reset.timestamp_ms))
+}
+
 /// Returns the document that each honest author of `reports` can endorse, unless at Unix time
 /// `now_ms` the only fault is a block time that it cannot reset.
 pub fn draft_restart(reports: &[OperatorReport], now_ms: u64) -> RestartResult<RestartFile> {
@@ -61,7 +70,8 @@ pub fn draft_restart(reports: &[OperatorReport], now_ms: u64) -> RestartResult<R
         .filter(|reset| !is_base_final && reset.first_period < periods.start)
         .min_by_key(|reset| reset.timestamp_ms);
     if let Some(reset) = reset {
-        (document.timestamp_ms, periods.start) = (reset.timestamp_ms, reset.first_period);
+        document.timestamp_ms = reset.timestamp_ms.max(find_unknown_reset_ms(reports));
+        periods.start = reset.first_period;
     }
     if has_loss || reset.is_some() {
         document.excluded_periods = periods;

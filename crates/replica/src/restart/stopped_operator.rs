@@ -124,14 +124,10 @@ impl StoppedOperator {
         let (id, mut signed) = (self.get_latest_id(), self.signed_block_file.get_block());
         // A restore may have replaced a file that named any block until now.
         if !self.witnessed.is_confirmed {
-            (signed.height, signed.period) = (
-                UNKNOWN_HEIGHT,
-                signed.period.max(Period::from_timestamp(now_ms)),
-            );
+            let period = Period::from_timestamp(now_ms);
+            (signed.height, signed.period) = (UNKNOWN_HEIGHT, signed.period.max(period));
             // An earlier clock may have been ahead.
-            let period = signed
-                .period
-                .min(self.witnessed.reported_period.unwrap_or(signed.period));
+            let period = period.min(self.witnessed.reported_period.unwrap_or(period));
             self.witness
                 .update_record(&|record| record.reported_period = Some(period))?;
         }
@@ -265,10 +261,18 @@ impl StoppedOperator {
     }
 
     /// Returns whether `document` declares lost whatever an unconfirmed operator can have signed.
+    /// After a reset it excludes only future periods, so it must resume no earlier than the report.
     fn is_unknown_block_declared(&self, document: &RestartDocument) -> bool {
+        let (excluded, signed) = (
+            &document.excluded_periods,
+            self.signed_block_file.get_block(),
+        );
+        let first_period = Period::from_timestamp(document.timestamp_ms);
         self.witnessed.is_confirmed
             || self.witnessed.reported_period.is_some_and(|period| {
-                document.lost_height == UNKNOWN_HEIGHT && period < document.excluded_periods.end
+                document.lost_height == UNKNOWN_HEIGHT
+                    && period.max(signed.period) < excluded.end
+                    && period.min(excluded.start) <= first_period
             })
     }
 

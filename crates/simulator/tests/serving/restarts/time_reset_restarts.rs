@@ -190,3 +190,41 @@ fn refuse_to_draft_document_that_cannot_end_a_halt_by_future_periods() -> Result
     cluster.run_for(resume_ms - cluster.get_unix_ms())?;
     run_until_signing(&mut cluster, &all)
 }
+
+#[test]
+fn endorse_reset_without_a_witness_only_if_it_resumes_after_the_report() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
+    cluster.start_with_future_clocks(&all, 2 * FUTURE_MS as i64)?;
+    cluster.run_for(6_000)?;
+    halt_by_correcting_clocks(&mut cluster, &all)?;
+    stop_operators(&mut cluster, &all);
+    let backups = copy_disks(&mut cluster, &all);
+    let boot_from_backups = |cluster: &mut Cluster| {
+        for (id, backup) in all.iter().zip(&backups) {
+            backups::restore_and_reboot(cluster.get_disks(*id), backup.copy_files());
+        }
+    };
+    boot_from_backups(&mut cluster);
+    // The reports are written at different times.
+    let mut reports = Vec::new();
+    for id in &all {
+        cluster.run_for(30_000)?;
+        reports.push((cluster.open_stopped_operator(*id)?).build_report(cluster.get_unix_ms())?);
+    }
+    let file = vidalia_replica::draft_restart(&reports, cluster.get_unix_ms())?;
+    let endorsements = [0, 1, 2, 3].map(|id| endorse_document(&cluster, id, &file).unwrap());
+    for id in &all {
+        (cluster.open_stopped_operator(*id)?).apply_document(&file, &endorsements)?;
+        assert!(cluster.get_disks(*id).witness.lock().is_confirmed);
+    }
+    // The restarted registry could now sign for 10 s.
+    cluster.run_for(10_000)?;
+    boot_from_backups(&mut cluster);
+    (cluster.open_stopped_operator(OBSERVER)?).build_report(cluster.get_unix_ms())?;
+    assert_refusal(
+        endorse_document(&cluster, OBSERVER.0, &file),
+        "neither keeps nor declares lost",
+    );
+    Ok(())
+}
