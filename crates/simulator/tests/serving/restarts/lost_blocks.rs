@@ -2,7 +2,8 @@
 
 use std::cell::{Cell, RefCell};
 
-use vidalia_sync::{Item, Message as SyncMessage, ProbeMessage};
+use vidalia_consensus::Body;
+use vidalia_sync::{Item, Message as SyncMessage, ProbeMessage, catch_up};
 
 use super::*;
 
@@ -21,7 +22,8 @@ fn declare_loss(cluster: &mut Cluster, lost_ms: u64) -> Result<RestartDocument, 
     Ok(cluster.restart_registry(&endorsers)?.0.document)
 }
 
-/// Delivers to `ABSENT` the probes of all operators, and the other messages of `HOLDER`.
+/// Delivers to `ABSENT` the probes of all operators, and the other messages of `HOLDER`, which ignores
+/// the bound in a request.
 fn deliver_only_lost_data(envelope: &vidalia_simulator::Envelope) -> Delivery {
     let is_for_absent = [envelope.from, envelope.to].contains(&ABSENT);
     match envelope.message {
@@ -31,9 +33,47 @@ fn deliver_only_lost_data(envelope: &vidalia_simulator::Envelope) -> Delivery {
         {
             Delivery::Deliver
         }
+        &Message::CatchUp(catch_up::Message::Request(catch_up::Request::Blocks {
+            first,
+            last,
+            ..
+        })) if is_for_absent && envelope.to == HOLDER => {
+            let min_id = Default::default();
+            let request = catch_up::Request::Blocks {
+                first,
+                last,
+                min_id,
+            };
+            Delivery::Replace(Message::CatchUp(catch_up::Message::Request(request)).into())
+        }
         _ if is_for_absent != [envelope.from, envelope.to].contains(&HOLDER) => Delivery::Drop,
         _ => Delivery::Deliver,
     }
+}
+
+/// Has `HOLDER` send a commit of lost blocks, and their recent ancestors, as consensus does.
+fn relay_lost_blocks(cluster: &mut Cluster, document: &RestartDocument) -> Result<(), Violation> {
+    let (log, base) = (
+        cluster.get_frontend(HOLDER).unwrap().get_log(),
+        document.base_height.0,
+    );
+    let read_block = |height| log.read_block(Height(height)).unwrap().unwrap().0;
+    let blocks = (base.saturating_sub(20).max(1)..=base + 3).rev();
+    let bodies = [Body::Certificate(read_block(base + 4).parent)]
+        .into_iter()
+        .chain(blocks.map(|height| Body::Block(read_block(height).into())));
+    for body in bodies {
+        let epoch = document.epoch;
+        let message = Message::Consensus(vidalia_consensus::Message { epoch, body });
+        cluster.deliver_input(
+            ABSENT.0.into(),
+            vidalia_replica::Input::Message {
+                from: HOLDER,
+                message,
+            },
+        )?;
+    }
+    Ok(())
 }
 
 /// Requires that `ABSENT` stays at or below the base for 20 s, and signs once all messages arrive.
@@ -41,7 +81,9 @@ fn check_absent_operator(
     cluster: &mut Cluster,
     document: &RestartDocument,
 ) -> Result<(), Violation> {
-    cluster.run_for(20_000)?;
+    cluster.run_for(5_000)?;
+    relay_lost_blocks(cluster, document)?;
+    cluster.run_for(15_000)?;
     let [holder_height, absent_height] =
         [HOLDER, ABSENT].map(|id| cluster.get_frontend(id).unwrap().get_status().height);
     assert!(holder_height > document.base_height && absent_height <= document.base_height);
