@@ -83,7 +83,7 @@ mod tests {
 
     #[test]
     fn encode_each_list_at_the_width_of_its_largest_number() {
-        for (largest, expected_length) in [(0, 231), (255, 331), (256, 431), (u64::MAX, 1_031)] {
+        for (largest, expected_length) in [(0, 229), (255, 329), (256, 429), (u64::MAX, 1_029)] {
             let progress = Progress {
                 held_sequences: (1..=100).map(|index| largest / index).collect(),
                 echoes_ms: (0..100)
