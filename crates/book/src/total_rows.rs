@@ -40,8 +40,17 @@ pub(crate) fn is_label(receipt_number: &str) -> bool {
         || words.any(|word| matches!(word, "total" | "totals" | "subtotal" | "sum"))
 }
 
-/// Returns the text before the first digit of the number of `entry`.
+/// Returns the text before the first digit of the number of `entry`. All counts with a noun, such as
+/// `2 receipts`, share a prefix of their own, which is a digit.
 fn get_prefix(entry: &Entry) -> String {
+    let text = normalize_keyword(&entry.receipt_number);
+    let is_count = text.split_once(' ').is_some_and(|(count, noun)| {
+        count.starts_with(char::is_numeric)
+            && noun.chars().filter(|c| c.is_alphabetic()).count() > 1
+    });
+    if is_count {
+        return "0".to_owned();
+    }
     let prefix = entry.receipt_number.split(char::is_numeric).next();
     normalize_keyword(prefix.unwrap_or_default())
 }

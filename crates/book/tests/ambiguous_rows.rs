@@ -371,6 +371,19 @@ fn refuse_sum_only_if_its_number_has_a_prefix_of_totals() {
         ("A1 corn 25|A2 corn 25|B1 corn 51", &[]),
         ("A1 corn 25|A2 corn 25|'B1 corn 50", &[]),
         ("A1 corn 25|A2 wheat 26|Summe2026 corn 51", &[4]),
+        ("1001 corn 25|1002 corn 26|2_receipts corn 51", &[4]),
+        ("2_receipts corn 51|1001 corn 25|1002 corn 26", &[2]),
+        (
+            "1 corn 1|2 corn 2|2_loads corn 3|3 corn 4|4 corn 5|5 corn 6|3_loads corn 15",
+            &[4, 8],
+        ),
+        ("1001 corn 25|1002 corn 26|1003 corn 51", &[]),
+        ("1001 corn 25|1002 corn 26|'2_receipts corn 51", &[]),
+        ("1001 corn 25|1002 corn 26|1002A corn 51", &[]),
+        (
+            "1001_East corn 25|1002_West corn 26|1003_North corn 51",
+            &[],
+        ),
         ("2 corn 51|A1 corn 25|A2 corn 26", &[2]),
         ("A1 corn 25|B1 corn 26|Summe1 corn 51", &[4]),
         ("A1 corn 1|A2 rye 9|A3 corn 2|Mais1 corn 3", &[5]),
@@ -393,7 +406,10 @@ fn refuse_sum_only_if_its_number_has_a_prefix_of_totals() {
     ] {
         let mut text = "receipt_number,commodity,quantity,unit,holder,grade,issue_date".to_owned();
         for row in rows.split('|') {
-            text += &format!("\n{},bu,7,2,2026-10-14", row.replace(' ', ","));
+            text += &format!(
+                "\n{},bu,7,2,2026-10-14",
+                row.replace(' ', ",").replace('_', " ")
+            );
         }
         assert_eq!(list_error_lines(&text), expected_lines, "{rows}");
     }
