@@ -6,7 +6,7 @@ use vidalia_types::{get_fault_limit, hash_parts, queries::AnswerDigest};
 use crate::{
     Client, ReadError,
     failover::driver::Verdict,
-    read_exchange::Read,
+    read_exchange::{CommitteeCounts, Read},
     tally::Tally,
     transport::{Call, parse_json},
 };
@@ -33,11 +33,11 @@ impl Client {
         select: impl Fn(T) -> U,
         get_required_count: impl Fn(&U, usize) -> usize,
     ) -> Result<U, ReadError> {
-        let mut tally = Tally::new();
+        let mut tallies = CommitteeCounts::<Tally<U>>::default();
         self.run_read(Read::from_path(path).with_agreement(), |source, body| {
             let answer = select(parse_json(body).map_err(Verdict::Invalid)?);
             let required_count = get_required_count(&answer, source.count);
-            let count = tally.add_answer(source.index, answer.clone());
+            let count = tallies.select_counts(source).add_answer(source.index, answer.clone());
             if count < required_count {
                 return Err(Verdict::Unconfirmed(format!(
                     "{count} members have signed the answer, expected {required_count}; check that the registry file lists every member"

@@ -9,7 +9,10 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use tokio::sync::{Mutex, OnceCell};
+use tokio::{
+    sync::{Mutex, OnceCell},
+    time::Instant,
+};
 use vidalia_types::{BlsPublicKey, RegistryId, api::RegistryFile, get_fault_limit};
 use vidalia_verify::{GroupKey, Verifier};
 
@@ -74,6 +77,8 @@ pub(crate) struct Shared {
     pub registry_id: OnceCell<RegistryId>,
     /// Locked while the committee is read.
     pub members: Mutex<Option<Arc<Members>>>,
+    /// The end of the last refresh of `members`. Locked during one.
+    pub members_refreshed_at: Mutex<Instant>,
     pub time_floor: FloorCache,
     pub clock_offset: OffsetCache,
     /// Held while `clock_offset` is measured.
@@ -111,6 +116,7 @@ impl Client {
             verifier: Verifier::new(GroupKey::parse(group_key)?),
             registry_id: OnceCell::new(),
             members: Mutex::default(),
+            members_refreshed_at: Mutex::new(Instant::now()),
             time_floor: FloorCache::default(),
             clock_offset: OffsetCache::default(),
             clock_measurement: Mutex::default(),

@@ -2,9 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 use vidalia_types::{
-    PublicKey, RegistryId, get_fault_limit, get_quorum, signed_history::CommitteeProof,
+    Period, PublicKey, RegistryId, get_fault_limit, get_quorum, signed_history::CommitteeProof,
 };
 use vidalia_verify::MAX_CHECKPOINT_AGE_MS;
 
@@ -20,10 +20,15 @@ use crate::{
 const COMMITTEE_PATH: &str = "/v1/committee/proof";
 /// Time after which the committee is read again.
 const COMMITTEE_LIFETIME: Duration = Duration::from_secs(60);
+/// A signed read that is open for this long looks for a later committee, and again at this interval.
+const STALLED_READ_DURATION: Duration = Duration::from_secs(1);
+/// The timeout of that search, and the least time between two fetches of the committee.
+const REFRESH_DURATION: Duration = Duration::from_secs(3);
 
 /// Finds a proof that is fresh, or that a quorum of its own members states in a halt.
 struct CommitteeExchange<'a> {
     client: &'a Client,
+    min_period: Period,
     /// The exchange ends at a proof whose quorum exceeds this number of URLs.
     url_count: usize,
     /// Number of the called URLs that can be faulty.
@@ -64,7 +69,11 @@ impl CommitteeExchange<'_> {
             })?;
         let proved =
             ProvedCommittee::verify_body(self.client.get_verifier().get_group_key(), &body)?;
-        let period = proved.proof.governance.checkpoint.period;
+        let (period, min_period) = (proved.get_period(), self.min_period);
+        if period < min_period {
+            let description = format!("expected period {min_period} or later, got {period}");
+            return Err(Verdict::Unconfirmed(description));
+        }
         let age_ms = (self.client.get_corrected_ms()).saturating_sub(period.get_end_ms());
         let (is_fresh, quorum) = (
             age_ms <= MAX_CHECKPOINT_AGE_MS,
@@ -145,17 +154,51 @@ impl Client {
         if let Some(members) = &*cache {
             return Ok(members.clone());
         }
-        let members = self.read_members(deadline).await.map_err(build_error)?;
+        let members = (self.read_members(Period(0), deadline).await).map_err(build_error)?;
         Ok(cache.insert(Arc::new(members)).clone())
     }
 
-    async fn read_members(&self, deadline: Instant) -> Result<Members, String> {
+    /// Returns the members once others have replaced `committee`. An open signed read waits for this.
+    pub(crate) async fn wait_for_other_members(&self, committee: &ProvedCommittee) -> Arc<Members> {
+        loop {
+            sleep(STALLED_READ_DURATION).await;
+            let members = self.refresh_members().await;
+            if let Some(other) = members.filter(|members| members.committee.id != committee.id) {
+                return other;
+            }
+        }
+    }
+
+    /// Returns the cached members after looking for a later proof, at a bounded rate. After a failure,
+    /// as in a halt, they stay. Other reads use them meanwhile.
+    async fn refresh_members(&self) -> Option<Arc<Members>> {
+        let mut refreshed_at = self.shared.members_refreshed_at.lock().await;
+        let cached = self.shared.members.lock().await.clone()?;
+        if cached.confirmed_at.max(*refreshed_at).elapsed() < REFRESH_DURATION {
+            return Some(cached);
+        }
+        // The end of the open read cancels this one.
+        *refreshed_at = Instant::now();
+        let min_period = cached.committee.get_period().get_next();
+        let result = (self.read_members(min_period, *refreshed_at + REFRESH_DURATION)).await;
+        *refreshed_at = Instant::now();
+        let members = Arc::new(result.ok()?);
+        *self.shared.members.lock().await = Some(members.clone());
+        Some(members)
+    }
+
+    async fn read_members(&self, min_period: Period, deadline: Instant) -> Result<Members, String> {
         let listed = &self.shared.driver;
-        let read = self.read_committee(listed, self.get_operator_count(), deadline);
+        let read = self.read_committee(listed, self.get_operator_count(), min_period, deadline);
         let (mut committee, is_confirmed) = read.await?;
         if !is_confirmed {
             let driver = committee.create_member_driver(listed);
-            let read = self.read_committee(driver.as_ref().unwrap_or(listed), usize::MAX, deadline);
+            let read = self.read_committee(
+                driver.as_ref().unwrap_or(listed),
+                usize::MAX,
+                min_period,
+                deadline,
+            );
             (committee, _) = read.await?;
         }
         Ok(Members {
@@ -169,10 +212,12 @@ impl Client {
         &self,
         driver: &Driver,
         url_count: usize,
+        min_period: Period,
         deadline: Instant,
     ) -> Result<(ProvedCommittee, bool), String> {
         let mut exchange = CommitteeExchange {
             client: self,
+            min_period,
             url_count,
             url_fault_limit: get_fault_limit(driver.transport.get_operator_count()),
             senders: Tally::new(),

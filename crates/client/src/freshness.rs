@@ -16,7 +16,7 @@ use crate::{
     clock::{MEASUREMENT_TIMEOUT, OperatorTime, find_agreed_offset},
     failover::{Traffic, driver::Verdict},
     operator_time::{TimeFloor, TimeSamples},
-    read_exchange::{Read, Source},
+    read_exchange::{CommitteeCounts, Read, Source},
     transport::{WAIT_MS, parse_json},
 };
 
@@ -125,9 +125,10 @@ impl Client {
     async fn measure_clock_offset(&self) -> Option<ClockOffset> {
         let build_read = || Read::from_path(STATUS_PATH).with_agreement();
         let create_tally = || {
-            let mut samples = BTreeMap::new();
+            let mut counts = CommitteeCounts::<BTreeMap<usize, ClockOffset>>::default();
             move |source: Source, body: &[u8]| {
                 let time: OperatorTime = parse_json(body).map_err(Verdict::Invalid)?;
+                let samples = counts.select_counts(source);
                 samples.insert(
                     source.index,
                     ClockOffset::from_times(time.unix_ms, self.get_device_ms()),
@@ -156,7 +157,7 @@ impl Client {
         instant: Instant,
         plausible_ms: u64,
     ) -> Result<u64, ReadError> {
-        let mut samples = TimeSamples::default();
+        let mut counts = CommitteeCounts::<TimeSamples>::default();
         let read = Read::from_path(STATUS_PATH)
             .with_agreement()
             .without_refusals();
@@ -165,6 +166,7 @@ impl Client {
             let time_ms = time
                 .unix_ms
                 .saturating_sub(instant.elapsed().as_millis() as u64);
+            let samples = counts.select_counts(source);
             (samples.add_sample((source.index, source.count), time_ms, plausible_ms))
                 .ok_or(Verdict::Unconfirmed("the time is unconfirmed".to_owned()))
         })

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use tokio::time::Instant;
 use vidalia_types::{
-    Committee, PublicKey, get_quorum,
+    Committee, Hash, Period, PublicKey, encode, get_quorum, hash_parts,
     signed_answer::{ANSWER_NAMESPACE, build_answer_message},
     signed_history::CommitteeProof,
 };
@@ -19,6 +19,8 @@ use crate::{
 /// The members under a verified checkpoint.
 pub(crate) struct ProvedCommittee {
     pub proof: CommitteeProof,
+    /// The hash of the members, which a later proof of the same ones shares.
+    pub id: Hash,
     committee: Committee,
 }
 
@@ -26,7 +28,16 @@ impl ProvedCommittee {
     pub fn verify_body(group_key: &GroupKey, body: &[u8]) -> Result<Self, Verdict> {
         let proof = parse_json(body).map_err(Verdict::Invalid)?;
         let committee = verify_committee_proof(group_key, &proof)?;
-        Ok(Self { proof, committee })
+        let id = hash_parts(&[&encode(&committee.members)]);
+        Ok(Self {
+            proof,
+            id,
+            committee,
+        })
+    }
+
+    pub fn get_period(&self) -> Period {
+        self.proof.governance.checkpoint.period
     }
 
     pub fn get_member_count(&self) -> usize {

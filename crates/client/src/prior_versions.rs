@@ -7,7 +7,7 @@ use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use vidalia_types::{
-    ReceiptId,
+    Hash, ReceiptId,
     api::ReceiptsRequest,
     get_fault_limit, get_quorum,
     signed_answer::{AgesResponse, MAX_AGE_RECEIPTS, VersionAge},
@@ -118,6 +118,8 @@ impl Reports {
 
 /// The reports about each receipt of one read.
 struct ReportTable {
+    /// The id of the committee whose reports these are.
+    committee: Option<Hash>,
     member_count: usize,
     receipts: Vec<Reports>,
 }
@@ -137,7 +139,10 @@ impl ReportTable {
                 ages.len()
             ));
         }
-        self.member_count = source.count;
+        if self.committee != source.committee {
+            self.receipts.fill(Reports::default());
+        }
+        (self.committee, self.member_count) = (source.committee, source.count);
         for (reports, age) in self.receipts.iter_mut().zip(ages) {
             reports.add_report(source.index, Report::classify_age(age, sent, received));
         }
@@ -183,6 +188,7 @@ impl Client {
         start: CallStart,
     ) -> Result<Vec<Option<u32>>, ReadError> {
         let table = &Mutex::new(ReportTable {
+            committee: None,
             member_count: 1,
             receipts: vec![Reports::default(); ids.len()],
         });

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use tokio::{sync::Notify, time::Instant};
 use vidalia_types::{
-    Period,
+    Hash, Period, ReceiptId,
     api::{ErrorCode, ErrorResponse},
     get_fault_limit, get_quorum,
 };
@@ -46,6 +46,8 @@ pub(crate) struct Read {
     pub is_past: bool,
     /// Whether an honest operator can answer with a permanent error.
     pub is_refusable: bool,
+    /// A receipt without which, at exactly `period`, the answer is `NotFound`.
+    pub required_receipt: Option<ReceiptId>,
 }
 
 impl Read {
@@ -60,6 +62,7 @@ impl Read {
             needs_past_state: false,
             is_past: false,
             is_refusable: true,
+            required_receipt: None,
         }
     }
 
@@ -114,8 +117,27 @@ impl Read {
 pub(crate) struct Source {
     pub index: usize,
     pub count: usize,
+    /// The id of the committee that `index` refers to, if any.
+    pub committee: Option<Hash>,
     /// No later than the sender received the call.
     pub sent_at: Instant,
+}
+
+/// What a read has counted. The faulty members of two committees must not add up, and an index
+/// names another member in each, so the counts start again when the committee changes.
+#[derive(Default)]
+pub(crate) struct CommitteeCounts<T> {
+    committee: Option<Hash>,
+    counts: T,
+}
+
+impl<T: Default> CommitteeCounts<T> {
+    pub fn select_counts(&mut self, source: Source) -> &mut T {
+        if self.committee != source.committee {
+            (self.committee, self.counts) = (source.committee, T::default());
+        }
+        &mut self.counts
+    }
 }
 
 /// Who counts toward an agreement.
@@ -177,20 +199,22 @@ impl<T, F: FnMut(Source, &[u8]) -> Result<T, Verdict>> ReadExchange<'_, T, F> {
     }
 
     fn identify_source(&self, operator: usize, reply: &Reply) -> Result<Source, Verdict> {
-        let (index, count) = match self.voters {
-            Voters::Listed { count, .. } => (operator, count),
+        let (index, count, committee) = match self.voters {
+            Voters::Listed { count, .. } => (operator, count, None),
             // A proof needs no signature.
             Voters::Members(_) if reply.content.is_ok() && !self.read.needs_agreement => {
-                (operator, 0)
+                (operator, 0, None)
             }
             Voters::Members(committee) => (
                 committee.verify_statement(reply.statement.as_ref())?,
                 committee.get_member_count(),
+                Some(committee.id),
             ),
         };
         Ok(Source {
             index,
             count,
+            committee,
             sent_at: reply.sent_at,
         })
     }
@@ -258,14 +282,15 @@ impl<T, F: FnMut(Source, &[u8]) -> Result<T, Verdict>> Exchange for ReadExchange
 
 impl Client {
     /// Returns the first value that `verify_body` accepts for a response body. Only an answer that needs
-    /// agreement, or a refusal, makes the read depend on the committee.
+    /// agreement, or a refusal, makes the read depend on the committee. If the members change, the read
+    /// starts again, so `verify_body` counts sources in [`CommitteeCounts`].
     pub(crate) async fn run_read<T>(
         &self,
         read: Read,
         mut verify_body: impl FnMut(Source, &[u8]) -> Result<T, Verdict>,
     ) -> Result<T, ReadError> {
         let deadline = self.compute_deadline(&read);
-        let members = if read.needs_agreement {
+        let mut members = if read.needs_agreement {
             self.fetch_members(deadline).await?
         } else {
             let is_refused = &Notify::new();
@@ -275,20 +300,29 @@ impl Client {
             };
             let fetch_members = async {
                 is_refused.notified().await;
-                self.fetch_members(deadline).await
+                tokio::select! {
+                    biased;
+                    members = self.fetch_members(deadline) => members.ok().map(Ok),
+                    Some(refusal) = self.prove_absence(&read) => Some(Err(refusal)),
+                }
             };
             // The read continues meanwhile, because a proof from any operator would end it.
             tokio::select! {
                 biased;
                 result = self.exchange_read(&self.shared.driver, &read, voters, deadline, &mut verify_body) => return result,
-                Ok(members) = fetch_members => members,
+                Some(members) = fetch_members => members.map_err(ReadError::Refused)?,
             }
         };
-        let driver = members.driver.as_ref().unwrap_or(&self.shared.driver);
-        let (voters, client) = (Voters::Members(&members.committee), self.without_mirrors());
-        client
-            .exchange_read(driver, &read, voters, deadline, verify_body)
-            .await
+        let client = self.without_mirrors();
+        loop {
+            let driver = members.driver.as_ref().unwrap_or(&self.shared.driver);
+            let voters = Voters::Members(&members.committee);
+            members = tokio::select! {
+                biased;
+                result = client.exchange_read(driver, &read, voters, deadline, &mut verify_body) => return result,
+                other = self.wait_for_other_members(&members.committee) => other,
+            };
+        }
     }
 
     /// Like [`Client::run_read`], but trusts the registry file's list, and accepts no refusal.

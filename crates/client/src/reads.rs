@@ -3,7 +3,10 @@
 use futures_util::{StreamExt, TryStreamExt, stream};
 use vidalia_types::{
     Checkpoint, Period, Receipt, ReceiptId, ReceiptProof,
-    api::{MAX_PROOF_RECEIPTS, ProofsResponse, ReceiptsRequest, ReceiptsResponse},
+    api::{
+        ErrorCode, ErrorResponse, MAX_PROOF_RECEIPTS, ProofsResponse, ReceiptsRequest,
+        ReceiptsResponse,
+    },
     encode,
 };
 use vidalia_verify::{Expectation, Freshness};
@@ -118,7 +121,11 @@ impl Client {
         let receipts = ids.to_vec();
         let build_read = |selector: PeriodSelector| {
             let body = encode(&ReceiptsRequest { receipts });
-            Read::new(Call::build_post(selector.build_path("/v1/proofs"), body))
+            let is_exact = matches!(target, ProofTarget::Period(_));
+            Read {
+                required_receipt: ids.iter().copied().max().filter(|_| is_exact),
+                ..Read::new(Call::build_post(selector.build_path("/v1/proofs"), body))
+            }
         };
         self.run_proved_read(target, build_read, |selector, body| {
             let ProofsResponse { proofs } = parse_binary(body).map_err(Verdict::Invalid)?;
@@ -126,6 +133,27 @@ impl Client {
             Ok((proofs, period.map_err(Verdict::Invalid)?))
         })
         .await
+    }
+
+    /// Returns a refusal if the tree of the period of `read` ends before its required receipt. The proof
+    /// of receipt 0 has that size, and needs no committee, which less than a quorum cannot confirm.
+    pub(crate) async fn prove_absence(&self, read: &Read) -> Option<ErrorResponse> {
+        let (id, period) = read.required_receipt.zip(read.period)?;
+        let body = encode(&ReceiptsRequest {
+            receipts: vec![ReceiptId(0)],
+        });
+        let call = Call::build_post(format!("/v1/proofs?period={period}"), body);
+        let expectation = Expectation::new(ReceiptId(0), Freshness::Period(period));
+        let read = self.run_listed_read(Read::new(call).with_period(period), |_, body| {
+            let ProofsResponse { proofs } = parse_binary(body).map_err(Verdict::Invalid)?;
+            let proof =
+                (proofs.first()).ok_or(Verdict::Invalid("expected 1 proof, got 0".to_owned()))?;
+            self.get_verifier()
+                .verify_receipt_proof(proof, &expectation)?;
+            Ok(proof.state.receipts.size)
+        });
+        let message = format!("receipt {id} does not exist in period {period}");
+        (id.0 >= read.await.ok()?).then(|| ErrorResponse::new(ErrorCode::NotFound, message))
     }
 
     /// Checks that `proofs` prove `ids`, which is not empty, against one checkpoint of `selector`,

@@ -5,9 +5,15 @@ use std::collections::BTreeSet;
 /// The operators that gave each answer.
 pub(crate) struct Tally<T>(Vec<(T, BTreeSet<usize>)>);
 
+impl<T> Default for Tally<T> {
+    fn default() -> Self {
+        Self(Vec::new())
+    }
+}
+
 impl<T: PartialEq> Tally<T> {
     pub fn new() -> Self {
-        Self(Vec::new())
+        Self::default()
     }
 
     /// Records that `operator` gave `answer`. Returns the number of operators that gave it.

@@ -160,6 +160,7 @@ export class Client {
       RECEIPT_PROOF,
       (candidate, period) => this.verifier.verifyReceiptProof(candidate, { receipt, period }),
       { ...options, ...selectFreshness(expectation) },
+      receipt,
     );
     const { period } = proof.checkpoint;
     checkExpectation(proof, { ...expectation, period }, this.verifier.getTimeMs());
@@ -487,8 +488,9 @@ export class Client {
     codec: Codec<T>,
     verifyProof: (candidate: T, period: bigint) => T,
     options: Freshness & ProofOptions,
+    requiredReceipt?: bigint,
   ): Promise<T> {
-    return this.#reader.readProof({ path }, options, (response, selectPeriod) => {
+    return this.#reader.readProof({ path, requiredReceipt }, options, (response, selectPeriod) => {
       const candidate = codec.parseValue(response, "proof");
       return verifyProof(candidate, selectPeriod(candidate.checkpoint.period));
     });

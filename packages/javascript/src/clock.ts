@@ -68,8 +68,7 @@ export class DeviceClock {
   async tryConfirmOffset(): Promise<boolean> {
     const deadlineMs = this.#pool.computeDeadlineMs(MEASUREMENT_TIMEOUT_MS);
     const offsetMs = await this.#pool
-      .fetchCommittee(deadlineMs)
-      .then((committee) => this.#fetchAgreedOffset(deadlineMs, committee))
+      .runSignedRead(deadlineMs, (committee) => this.#fetchAgreedOffset(deadlineMs, committee))
       .catch(ignoreFailedRead);
     this.offsetMs = offsetMs ?? this.offsetMs;
     return offsetMs !== undefined;

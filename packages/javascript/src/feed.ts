@@ -4,7 +4,7 @@ import { type Change, getFirstCursor, parseChange } from "./changes.js";
 import { BOOLEAN, U32, U64, checkFieldNames, defineList, throwMalformed } from "./codec.js";
 import { RefusedError } from "./errors.js";
 import type { Integer } from "./expectation.js";
-import { UnconfirmedError, WAIT_MS } from "./failover/driver.js";
+import { type Exchange, UnconfirmedError, WAIT_MS } from "./failover/driver.js";
 import { type AccountProof, HASH } from "./formats.js";
 import { getField, parseResponseJson } from "./json.js";
 import { hashParts } from "./merkle.js";
@@ -93,10 +93,8 @@ async function fetchAgreedPage(
   const digest = await pool.fetchAgreedValue(`${path}&digest=true`, (response) =>
     HASH.parseValue(getField(response, "digest"), "digest"),
   );
-  return pool.runExchange({
+  const exchange: Exchange<ChangePage> = {
     path,
-    // With the committee, the call reaches the members that signed the digest.
-    committee: await pool.fetchCommittee(pool.computeDeadlineMs()),
     needsOptionalData: true,
     parseBody(content) {
       if (hashParts(content) !== digest)
@@ -112,7 +110,11 @@ async function fetchAgreedPage(
         ? page
         : throwMalformed("page", `the changes from cursor ${first} up to height ${lastHeight}`);
     },
-  });
+  };
+  // With the committee, the call reaches the members that signed the digest.
+  return pool.runSignedRead(pool.computeDeadlineMs(), (committee) =>
+    pool.runExchange({ ...exchange, committee }),
+  );
 }
 
 /** A long poll. It decides only when to read, so any answer or failure ends it. */

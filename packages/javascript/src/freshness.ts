@@ -34,7 +34,10 @@ export interface ProofOptions {
 /** Verifies a response under the period that `selectPeriod` returns for the one that it states. */
 export type VerifyResponse<T> = (response: unknown, selectPeriod: (stated: bigint) => bigint) => T;
 
-export interface ProofRoute extends Pick<Exchange<unknown>, "buildBody" | "needsOptionalData"> {
+export interface ProofRoute extends Pick<
+  Exchange<unknown>,
+  "buildBody" | "needsOptionalData" | "requiredReceipt"
+> {
   readonly path: string;
   /** Further parameters, each after `&`. */
   readonly query?: string;
@@ -43,7 +46,7 @@ export interface ProofRoute extends Pick<Exchange<unknown>, "buildBody" | "needs
 
 interface Read<T> extends Pick<
   Exchange<T>,
-  "path" | "traffic" | "buildBody" | "needsOptionalData"
+  "path" | "traffic" | "buildBody" | "needsOptionalData" | "requiredReceipt"
 > {
   readonly minPeriod: bigint;
   readonly isExact: boolean;
@@ -181,6 +184,7 @@ export class FreshReader {
       // With a slow clock, a current proof rests on the clock of the server.
       prefersMirrors: allowsMirrors && !isCurrent,
       period: Number(minPeriod),
+      requiredReceipt: isExact ? call.requiredReceipt : undefined,
       readyInMs: -ageMs,
       // The timeout starts with the call or at the end of the period, whichever is later.
       timeoutMs:

@@ -54,10 +54,11 @@ export class VersionQuery {
       this.#reports.set(source, { version, kind: "uncertain" });
   }
 
-  tryDecide({ agreementCount, quorum }: Committee): void {
+  tryDecide({ identityKeys, agreementCount, quorum }: Committee): void {
     const needsQuorum = this.roundCount === 0;
-    if (this.isDecided || this.#reports.size < (needsQuorum ? quorum : agreementCount)) return;
-    const reports = [...this.#reports.values()];
+    // Reports outlast a round, and the faulty members of two committees must not add up.
+    const reports = identityKeys.flatMap((member) => this.#reports.get(member) ?? []);
+    if (this.isDecided || reports.length < (needsQuorum ? quorum : agreementCount)) return;
     const oldVersions = reports.filter(({ kind }) => kind === "old").map(({ version }) => version);
     const prior = Uint32Array.from(oldVersions).sort().at(-agreementCount);
     const agreeingCount = reports.filter(

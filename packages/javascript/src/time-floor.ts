@@ -49,9 +49,12 @@ export class TimeFloor {
 
   async #updateFloor(deadlineMs: number): Promise<void> {
     try {
-      const committee = await this.pool.fetchCommittee(deadlineMs);
+      // The duration of the measurement delays reads, so it excludes this one.
+      await this.pool.fetchCommittee(deadlineMs);
       const [startedAtMs, deviceMs] = [getMonotonicMs(), this.getTimeMs()];
-      const leadMs = await this.#fetchLead(committee, deadlineMs);
+      const leadMs = await this.pool.runSignedRead(deadlineMs, (committee) =>
+        this.#fetchLead(committee, deadlineMs),
+      );
       this.delayMs = Math.max(Math.min(this.getTimeMs() - deviceMs, deadlineMs - startedAtMs), 0);
       const lifetimeMs = this.delayMs > SLOW_MEASUREMENT_MS ? SLOW_MEASUREMENT_MS : LIFETIME_MS;
       const [originMs, expiresAtMs] = [deviceMs - startedAtMs, startedAtMs + lifetimeMs];

@@ -76,6 +76,8 @@ export interface RegistryOptions {
   readonly members?: readonly number[];
   readonly listed?: readonly number[];
   readonly committeePeriod?: number;
+  /** The members in the proofs that follow the first one for each operator. */
+  readonly nextMembers?: readonly number[];
 }
 
 /** Each operator proves the committee, unless `routeByPath` gives it another answer. */
@@ -94,7 +96,7 @@ export async function startOperators(
   const startOperator = (behavior: Behavior & { routes?: object }, index: number) => {
     const isRouted = COMMITTEE_PATH in (behavior.routes ?? {});
     const answerCall: Behavior = (url, body) =>
-      url === COMMITTEE_PATH && !isRouted ? [200, proof] : behavior(url, body);
+      url === COMMITTEE_PATH && !isRouted ? [200, selectProof()] : behavior(url, body);
     return startServer(context, answerCall, signers[index]);
   };
   const urls = await Promise.all(behaviors.map(startOperator));
@@ -103,6 +105,14 @@ export async function startOperators(
     members.map((index) => [index, getUrl(index)]),
     committeePeriod,
   );
+  const nextProof =
+    options.nextMembers &&
+    buildCommitteeProof(
+      options.nextMembers.map((member, index) => [member, getUrl(index)]),
+      committeePeriod + 1,
+    );
+  let proofCount = 0;
+  const selectProof = () => (++proofCount > urls.length && nextProof ? nextProof : proof);
   return {
     group_public_key: VECTORS.group_key,
     operators: listed.map((index) => ({ api_url: getUrl(index) })),

@@ -123,6 +123,14 @@ function repeatAge(count: number, version: number, ageMs: number, isExact = true
   return Array<Age>(count).fill({ version, ageMs, isExact });
 }
 
+test("count no report of a former member", (context) => {
+  new VirtualClock(context);
+  const [query, age] = [new VersionQuery(5n), { version: 1, ageMs: 60_000, isExact: true }];
+  query.addReport({ apiUrl: "", source: "former member", sentAtMs: 125, receivedAtMs: 250 }, age);
+  assert.equal(decideVersion(query, [age, age]), "undecided");
+  assert.equal(decideVersion(query, [age, age, age]), 1);
+});
+
 test("classify ages at their limits", (context) => {
   new VirtualClock(context);
   context.mock.method(Date, "now", () => 0);

@@ -27,6 +27,7 @@ function createSilentPool(timeoutMs: number, recordExchange: () => void): Operat
     listed: COMMITTEE,
     computeDeadlineMs: () => performance.now() + timeoutMs,
     fetchCommittee: () => Promise.resolve(COMMITTEE),
+    runSignedRead: (_: number, read: (committee: typeof COMMITTEE) => unknown) => read(COMMITTEE),
     async runExchange(): Promise<never> {
       await Promise.resolve();
       recordExchange();

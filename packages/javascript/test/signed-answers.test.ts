@@ -115,6 +115,23 @@ test("require a quorum of an old committee", async (context) => {
   assert.equal(await runRead(former, findOutcome), "unavailable");
 });
 
+// Two members cannot confirm their committee. The tree of `PERIOD` has only receipt 0.
+test("refuse only a receipt beyond the proved tree in a halt", async (context) => {
+  const denyReceipt: Behavior = (url) =>
+    url.startsWith("/v1/receipts/0/proof") && !url.includes("wait_ms")
+      ? [200, getDocument("single_leaf").text]
+      : refuseWith("not_found")(url);
+  const behaviors = [denyReceipt, denyReceipt, refuseWith("not_ready"), refuseWith("not_ready")];
+  const fetchProof = async (receipt: number, period: number, timeoutMs: number) => {
+    const options = { committeePeriod: PERIOD - 16, signers: [0, 1] };
+    const client = await createClient(context, behaviors, timeoutMs, 0, options);
+    return runRead(client, () => client.fetchProof({ receipt, period }));
+  };
+  assert.equal(await fetchProof(1, PERIOD, 20_000), "not_found");
+  assert.equal(await fetchProof(0, PERIOD, 2_000), "unavailable");
+  assert.equal(await fetchProof(1, PERIOD - 1, 2_000), "unavailable");
+});
+
 // With a slow clock, the proof of the 4 founders looks fresh. Of 7 members, 2 may be faulty.
 test("accept a smaller committee only from more listed operators than can be faulty", async (context) => {
   const refuse = refuseWith("not_ready");
@@ -126,6 +143,17 @@ test("accept a smaller committee only from more listed operators than can be fau
   };
   assert.equal(await checkFounders(3, 20_000), "expired");
   assert.equal(await checkFounders(2, 2_000), "unavailable");
+});
+
+// Operators 1 to 3 have taken the keys 4 to 6 since the period of the first proofs.
+test("repeat an open read with the new committee", async (context) => {
+  const checkRead = async ([name, [read, expected]]: [string, [Read, unknown]]) => {
+    const signers = [0, 4, 5, 6];
+    const client = await createFourClient(context, 20_000, { signers, nextMembers: signers });
+    assert.equal(await runRead(client, read), expected, name);
+  };
+  const reads = Object.entries(READS).filter(([name]) => name !== "refused write");
+  await Promise.all(reads.map(checkRead));
 });
 
 test("count no removed operator toward an expiry", async (context) => {

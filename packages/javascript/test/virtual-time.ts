@@ -6,7 +6,11 @@ import type { Committee } from "../src/committee.js";
 import { UnavailableError } from "../src/errors.js";
 import { type Exchange, FailoverDriver } from "../src/failover/driver.js";
 
-export const COMMITTEE = { agreementCount: 2, quorum: 3 } as Committee;
+export const COMMITTEE = {
+  identityKeys: ["0", "1", "2", "3"] as readonly string[],
+  agreementCount: 2,
+  quorum: 3,
+} as Committee;
 
 export class VirtualClock {
   elapsedMs = 0;

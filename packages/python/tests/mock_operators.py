@@ -131,8 +131,12 @@ def start_registry(
     members: Sequence[int] | None = None,
     listed: Sequence[int] | None = None,
     committee_period: int = PERIOD,
+    next_members: Sequence[int] = (),
 ) -> dict[str, object]:
-    """By default each operator signs with the key of its index, is a member and is listed."""
+    """By default each operator signs with the key of its index, is a member and is listed.
+
+    After one proof for each operator, further ones have the `next_members`, if any.
+    """
     indexes, routes = range(len(behaviors)), Routes()
     api_urls = [
         start_operator(stack, behavior, signer, routes)
@@ -140,6 +144,11 @@ def start_registry(
     ]
     member_urls = {index: api_urls[index] for index in members or indexes}
     routes[COMMITTEE_PATH] = [(200, build_committee_proof(member_urls, committee_period))]
+    if next_members:
+        proof = build_committee_proof(
+            dict(zip(next_members, api_urls, strict=True)), committee_period + 1
+        )
+        routes[COMMITTEE_PATH] = [*routes[COMMITTEE_PATH] * len(api_urls), (200, proof)]
     return build_registry([api_urls[index] for index in listed or indexes])
 
 

@@ -82,10 +82,18 @@ def test_sign_named_version_without_read(create_client: ClientFactory) -> None:
 
 def decide_version(query: VersionQuery, ages: Sequence[Age | None]) -> int | str | None:
     """Each member gets its call after 125 ms, and its response arrives after 250 ms."""
-    for member, age in enumerate(ages):
-        query.add_report(Call("", 0.125, 0.25, member=f"member {member}"), age)
+    for key, age in zip(COMMITTEE.identity_keys, ages, strict=False):
+        query.add_report(Call("", 0.125, 0.25, member=key.hex()), age)
     query.try_decide(COMMITTEE)
     return query.prior_version if query.is_decided else "undecided"
+
+
+def test_count_no_report_of_former_member(monkeypatch: pytest.MonkeyPatch) -> None:
+    VirtualClock(monkeypatch)
+    query, age = VersionQuery(5), Age(1, 60_000, False)
+    query.add_report(Call("", 0.125, 0.25, member="former member"), age)
+    assert decide_version(query, [age] * 2) == "undecided"
+    assert decide_version(query, [age] * 3) == 1
 
 
 @pytest.mark.parametrize(

@@ -131,6 +131,28 @@ def test_require_quorum_of_old_committee(
     assert run_read(client, "expiry") == expected
 
 
+@pytest.mark.parametrize(
+    ("receipt", "period", "expected"),
+    [(1, PERIOD, RefusedError), (0, PERIOD, UnavailableError), (1, PERIOD - 1, UnavailableError)],
+)
+def test_refuse_only_receipt_beyond_proved_tree_in_halt(
+    create_client: ClientFactory, receipt: int, period: int, expected: type[Exception]
+) -> None:
+    """Two members cannot confirm their committee. The tree of `PERIOD` has only receipt 0."""
+
+    def deny_receipt(url: str, _: bytes) -> Reply:
+        is_tree_read = url.startswith("/v1/receipts/0/proof") and "wait_ms" not in url
+        return (200, TEXTS["single_leaf"]) if is_tree_read else build_refusal("not_found")
+
+    operators = [deny_receipt] * 2 + [[NOT_READY]] * 2
+    timeout_s = 20 if expected is RefusedError else 2
+    options: dict[str, Any] = {"committee_period": PERIOD - 16, "signers": [0, 1, None, None]}
+    with pytest.raises(expected):
+        create_client(*operators, timeout_s=timeout_s, **options).fetch_proof(
+            receipt, period=period
+        )
+
+
 @pytest.mark.parametrize(("responding_count", "expected"), [(3, "expired"), (2, "unavailable")])
 def test_accept_smaller_committee_only_from_more_listed_operators_than_can_be_faulty(
     create_client: ClientFactory, responding_count: int, expected: str
@@ -141,6 +163,14 @@ def test_accept_smaller_committee_only_from_more_listed_operators_than_can_be_fa
     timeout_s = 20 if expected == "expired" else 2
     client = create_client(*operators, members=range(4), timeout_s=timeout_s)
     assert run_read(client, "expiry") == expected
+
+
+@pytest.mark.parametrize("name", ["feed", "expiry", "time", "refused read"])
+def test_repeat_open_read_with_new_committee(create_client: ClientFactory, name: str) -> None:
+    """Operators 1 to 3 have taken the keys 4 to 6 since the client proved the committee."""
+    client = create_client(*[answer_call] * 4, signers=[0, 4, 5, 6], next_members=[0, 4, 5, 6])
+    client._pool.fetch_committee(client._pool.compute_deadline_ms())
+    assert run_read(client, name) == READS[name][1]
 
 
 def test_count_no_removed_operator_toward_expiry(create_client: ClientFactory) -> None:

@@ -76,6 +76,42 @@ async fn count_only_members_after_a_change_of_members() {
     check_unavailable(check_members(4, &[0, 1, 2, 3, 4, 5, 6]).await);
 }
 
+/// Returns the lookup of a client that has proved members 0 to 3 before 4 to 6 replaced 1 to 3.
+async fn find_request_after_replacement(
+    behaviors: [Behavior; 7],
+) -> Result<RequestLookup, ReadError> {
+    start_stepped_clock();
+    let cluster = Cluster::start_servers(&behaviors, &[]).await;
+    let set_members = |indexes: [usize; 4]| {
+        let members = indexes.map(|index| (index, cluster.urls[index].clone()));
+        edit_membership(&cluster, |membership| membership.members = members.to_vec());
+    };
+    set_members([0, 1, 2, 3]);
+    cluster.client.fetch_committee_proof().await.unwrap();
+    set_members([0, 4, 5, 6]);
+    *cluster.operators[2].behavior.lock() = Behavior::Frozen;
+    *cluster.operators[3].behavior.lock() = Behavior::Frozen;
+    let request = create_request(0);
+    let lookup = (cluster.client).find_request(&request.id, Some(request.expires_at_ms));
+    lookup.await
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeat_open_read_with_the_new_committee() {
+    let mut behaviors = [Behavior::Denying; 7];
+    behaviors[1] = Behavior::Refusing(ErrorCode::NotReady);
+    let lookup = find_request_after_replacement(behaviors).await;
+    assert_eq!(lookup, Ok(RequestLookup::Expired));
+}
+
+/// Each committee has one faulty member that calls the request expired.
+#[tokio::test(start_paused = true)]
+async fn add_up_no_answers_of_two_committees() {
+    let mut behaviors = [Behavior::Refusing(ErrorCode::NotReady); 7];
+    (behaviors[1], behaviors[6]) = (Behavior::Denying, Behavior::Denying);
+    check_unavailable(find_request_after_replacement(behaviors).await);
+}
+
 #[tokio::test(start_paused = true)]
 async fn accept_no_past_committee_on_the_word_of_its_removed_members() {
     start_stepped_clock();
@@ -120,6 +156,27 @@ async fn accept_no_refusal_or_expiry_from_one_member_under_four_urls() {
             .await,
     );
     check_unavailable(find_request(&start_forged_list(Behavior::Denying).await.client).await);
+}
+
+/// Two members cannot confirm their committee. The ledger has receipts 0 and 1.
+#[tokio::test(start_paused = true)]
+async fn refuse_only_receipt_beyond_the_proved_tree_in_a_halt() {
+    start_stepped_clock();
+    let fetch_proof = async |behavior, id| {
+        let behaviors = [behavior, behavior, Behavior::Frozen, Behavior::Frozen];
+        let cluster = Cluster::start_servers(&behaviors, &[]).await;
+        edit_membership(&cluster, |membership| membership.age_ms = HOUR_MS);
+        limit_timeouts(&cluster.client, 5_000)
+            .fetch_proof(ReceiptId(id), ProofTarget::Period(Period(9)))
+            .await
+    };
+    let result = fetch_proof(Behavior::Honest, 2).await;
+    assert!(
+        matches!(&result, Err(ReadError::Refused(error)) if error.code == ErrorCode::NotFound),
+        "{result:?}"
+    );
+    check_unavailable(fetch_proof(Behavior::Concealing, 1).await);
+    check_unavailable(fetch_proof(Behavior::Stale, 2).await);
 }
 
 #[tokio::test(start_paused = true)]

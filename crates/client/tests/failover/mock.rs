@@ -56,6 +56,8 @@ pub enum Behavior {
     Stale,
     /// States that its complete history has no result for any request.
     Denying,
+    /// Denies that receipt 1 exists.
+    Concealing,
     /// Reports a time that is 60 s in the past.
     Backdating,
     /// Its reports of the time arrive 6 s late.
@@ -233,7 +235,8 @@ async fn answer_call(operator: &Operator, uri: &Uri, body: Bytes) -> Response {
         (_, ["status"]) => report_time(behavior).await,
         (_, ["proofs"]) => {
             let ReceiptsRequest { receipts } = decode(&body).unwrap();
-            if receipts.iter().any(|id| id.0 > 1) {
+            let last_id = u64::from(!matches!(behavior, Behavior::Concealing));
+            if receipts.iter().any(|id| id.0 > last_id) {
                 return build_refusal(ErrorCode::NotFound);
             }
             let period = query.period.or(query.min_period).unwrap();

@@ -28,6 +28,7 @@ const PENDING_CODES = ["not_signed", "internal"];
 const LOCAL_CODES = ["period_expired", "disabled"];
 /** Wait for the other operators after a quorum lacks history that one of them could prove. */
 const HOLDER_WAIT_MS = 1_000;
+const MAX_POLL_INTERVAL_MS = 1_000;
 /** `setTimeout` fires at once for a longer delay. */
 export const MAX_TIMER_MS = 2 ** 31 - 1;
 
@@ -51,6 +52,8 @@ export interface Exchange<T> {
   readonly traffic?: Traffic;
   /** The period that the answer waits for. */
   readonly period?: number;
+  /** A receipt without which, at exactly `period`, the answer is `not_found`. */
+  readonly requiredReceipt?: bigint;
   /** Whether more operators than can be faulty must answer. */
   readonly needsAgreement?: boolean;
   /** Requires a member's signature on each refusal, and with `needsAgreement` on each answer. */
@@ -68,6 +71,8 @@ export interface Exchange<T> {
   readonly deadlineMs?: number;
   /** Ends the exchange like its timeout. */
   readonly signal?: AbortSignal;
+  /** Runs at least once a second while the exchange is open, and may end it by throwing. */
+  readonly checkCommittee?: () => void;
   /** Makes the call a POST. */
   readonly buildBody?: (apiUrl: string) => object;
   /** The approximate length of the body. */
@@ -220,9 +225,11 @@ export class FailoverDriver {
     const refusals = new Refusals(exchange, committee ?? this, deadlineMs);
     const controllers = new Set<AbortController>();
     const replies: [operator: number, apiUrl: string, response: Promise<Reply>][] = [];
+    const maxDelayMs = exchange.checkCommittee ? MAX_POLL_INTERVAL_MS : Infinity;
     let [lastError, wakeUp] = ["no response", () => {}];
     try {
       while (getMonotonicMs() < refusals.deadlineMs && !exchange.signal?.aborted) {
+        exchange.checkCommittee?.();
         const [operators, wakeAtMs] = attempts.pollCalls(getMonotonicMs());
         for (const operator of operators) {
           const apiUrl = [...this.apiUrls, ...this.mirrorUrls][operator] as string;
@@ -233,10 +240,8 @@ export class FailoverDriver {
           });
         }
         if (replies.length === 0) {
-          const timer = setTimeout(
-            () => wakeUp(),
-            Math.min(wakeAtMs, refusals.deadlineMs) - getMonotonicMs(),
-          );
+          const delayMs = Math.min(wakeAtMs, refusals.deadlineMs) - getMonotonicMs();
+          const timer = setTimeout(() => wakeUp(), Math.min(delayMs, maxDelayMs));
           await new Promise<void>((resolve) => (wakeUp = resolve));
           clearTimeout(timer);
         }

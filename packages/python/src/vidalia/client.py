@@ -156,8 +156,8 @@ class Client:
         """
         expectation = Expectation(receipt, holder, pledgee, period)
         verify_proof = partial(self.verifier.verify_receipt_proof, receipt=receipt)
-        path = f"/v1/receipts/{receipt}/proof"
-        proof = self._reader.read_proof(ProofRoute(path), verify_proof, period, min_period, after)
+        route = ProofRoute(f"/v1/receipts/{receipt}/proof", required_receipt=receipt)
+        proof = self._reader.read_proof(route, verify_proof, period, min_period, after)
         expectation = replace(expectation, period=proof.checkpoint.period)
         expectation.check_proof(proof, self.verifier.get_time_ms())
         return proof

@@ -65,8 +65,9 @@ class DeviceClock:
         """Returns whether a new measurement with signed answers has set `offset_ms`."""
         deadline_ms = self._pool.compute_deadline_ms(_STATUS_TIMEOUT_S)
         with suppress(RefusedError, UnavailableError):
-            committee = self._pool.fetch_committee(deadline_ms)
-            self.offset_ms = self._fetch_agreed_offset(committee, deadline_ms)
+            self.offset_ms = self._pool.run_signed_read(
+                deadline_ms, lambda committee: self._fetch_agreed_offset(committee, deadline_ms)
+            )
             return True
         return False
 

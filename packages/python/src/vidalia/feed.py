@@ -103,11 +103,10 @@ def _fetch_agreed_page(pool: OperatorPool, path: str, cursor: int, last_height: 
         return page
 
     # With the committee, the call reaches the members that signed the digest.
-    committee = pool.fetch_committee(pool.compute_deadline_ms())
-    return pool.run_exchange(
-        Exchange(
-            path, accept_response, committee=committee, needs_optional_data=True, parse_body=bytes
-        )
+    exchange = Exchange(path, accept_response, needs_optional_data=True, parse_body=bytes)
+    return pool.run_signed_read(
+        pool.compute_deadline_ms(),
+        lambda committee: pool.run_exchange(replace(exchange, committee=committee)),
     )
 
 

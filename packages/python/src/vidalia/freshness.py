@@ -46,6 +46,7 @@ class ProofRoute:
     needs_optional_data: bool = False
     traffic: Traffic = "proof"
     allows_mirrors: bool = True
+    required_receipt: int | None = None
 
 
 _LATEST_CHECKPOINT = ProofRoute(
@@ -169,6 +170,7 @@ class FreshReader:
             traffic=route.traffic,
             needs_optional_data=route.needs_optional_data,
             period=period,
+            required_receipt=route.required_receipt,
             prefers_mirrors=route.allows_mirrors,
             ready_in_s=self._get_remaining_s(U64_CODEC.parse_value(period, "period")),
         )

@@ -4,12 +4,15 @@ One operator can list many URLs of its own in a registry file, but cannot sign f
 """
 
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import replace
-from threading import Lock
+from functools import partial
+from threading import Lock, Thread
 from typing import TypeVar
 
+from vidalia.codec import require_object
 from vidalia.committee import COMMITTEE_PATH, Committee, verify_committee_proof
-from vidalia.errors import UnavailableError
+from vidalia.errors import RefusedError, UnavailableError
 from vidalia.expectation import MAX_CHECKPOINT_AGE_MS, get_age_ms
 from vidalia.failover.driver import (
     Call,
@@ -26,7 +29,15 @@ from vidalia.verifier import Verifier
 T = TypeVar("T")
 
 _COMMITTEE_LIFETIME_MS = 60_000
+_STALLED_READ_MS = 1_000
+"""A signed read that is open for this long looks for a later committee."""
+_REFRESH_MS = 3_000
+"""The timeout of that search, and the least time between two fetches of the committee."""
 _UNPROVED_MESSAGE = "no current proof of the committee"
+
+
+class _CommitteeChangedError(UnavailableError):
+    """A proof of other members has replaced the committee of an open read."""
 
 
 class OperatorPool:
@@ -47,6 +58,7 @@ class OperatorPool:
         self._member_driver: FailoverDriver | None = None
         self._committee: Committee | None = None
         self._committee_lock, self._expires_at_ms = Lock(), 0
+        self._refresh_lock, self._refresh_at_ms = Lock(), 0
 
     def close_connections(self) -> None:
         self.listed.close_connections()
@@ -59,16 +71,27 @@ class OperatorPool:
 
     def run_exchange(self, exchange: Exchange[T]) -> T:
         """Returns the first accepted result. Raises `RefusedError` or `UnavailableError`."""
-        if exchange.committee:
-            return self._select_driver(exchange.committee).run_exchange(exchange)
+        if committee := exchange.committee:
+            if exchange.traffic != "write":
+                check = partial(self._check_committee, committee, get_monotonic_ms())
+                exchange = replace(exchange, check_committee=check)
+            return self._select_driver(committee).run_exchange(exchange)
         try:
             return self.listed.run_exchange(exchange)
         except UnsignedRefusalError as refusal:
             deadline_ms = refusal.deadline_ms
-        committee = self.fetch_committee(deadline_ms)
-        return self.run_exchange(
-            replace(exchange, committee=committee, deadline_ms=deadline_ms, prefers_mirrors=False)
+        if exchange.required_receipt is not None and get_monotonic_ms() >= self._expires_at_ms:
+            self._check_absence(exchange.required_receipt, exchange.period, deadline_ms)
+        signed = replace(exchange, deadline_ms=deadline_ms, prefers_mirrors=False)
+        return self.run_signed_read(
+            deadline_ms, lambda committee: self.run_exchange(replace(signed, committee=committee))
         )
+
+    def run_signed_read(self, deadline_ms: int, read: Callable[[Committee], T]) -> T:
+        """Calls `read` with the committee, and again if the members change meanwhile."""
+        while True:
+            with suppress(_CommitteeChangedError):
+                return read(self.fetch_committee(deadline_ms))
 
     def fetch_agreed_value(
         self,
@@ -78,9 +101,8 @@ class OperatorPool:
         deadline_ms: int | None = None,
     ) -> T:
         """Returns `select` of the response to `path` once an honest member has signed it."""
-        committee, tally = self.fetch_committee(deadline_ms or self.compute_deadline_ms()), Tally()
 
-        def accept_response(response: object, call: Call) -> T:
+        def accept_response(committee: Committee, tally: Tally, response: object, call: Call) -> T:
             value = select(response)
             expected = committee.quorum if needs_quorum(value) else committee.agreement_count
             if (actual := tally.add_answer(call.source, value)) < expected:
@@ -90,8 +112,12 @@ class OperatorPool:
                 )
             return value
 
-        exchange = Exchange(path, accept_response, needs_agreement=True, deadline_ms=deadline_ms)
-        return self.run_exchange(replace(exchange, committee=committee))
+        def read_value(committee: Committee) -> T:
+            accept = partial(accept_response, committee, Tally())
+            exchange = Exchange(path, accept, needs_agreement=True, deadline_ms=deadline_ms)
+            return self.run_exchange(replace(exchange, committee=committee))
+
+        return self.run_signed_read(deadline_ms or self.compute_deadline_ms(), read_value)
 
     def fetch_committee(self, deadline_ms: int) -> Committee:
         """Concurrent calls share one proof. Raises `UnavailableError`."""
@@ -100,13 +126,62 @@ class OperatorPool:
             raise UnavailableError(_UNPROVED_MESSAGE)
         try:
             if self._committee is None or get_monotonic_ms() >= self._expires_at_ms:
-                self._committee = self._fetch_current_committee(self.listed, deadline_ms)
-                self._expires_at_ms = get_monotonic_ms() + _COMMITTEE_LIFETIME_MS
+                return self._update_committee(deadline_ms)
             return self._committee
         except UnavailableError as error:
             raise UnavailableError(f"{_UNPROVED_MESSAGE}: {error}") from None
         finally:
             self._committee_lock.release()
+
+    def _check_absence(self, receipt: int, period: int | None, deadline_ms: int) -> None:
+        """Raises `RefusedError` if the tree of `period` ends before `receipt`.
+
+        The proof of receipt 0 has that size, and needs no committee, which less than a quorum
+        cannot confirm. Half of the remaining time is left for the signatures.
+        """
+
+        def accept_response(response: object, _: Call) -> int:
+            proof = self._verifier.verify_receipt_proof(
+                require_object(response), receipt=0, period=period
+            )
+            return proof.state.receipts.size
+
+        path, deadline_ms = (
+            f"/v1/receipts/0/proof?period={period}",
+            (get_monotonic_ms() + deadline_ms) // 2,
+        )
+        with suppress(UnavailableError, UnsignedRefusalError):
+            exchange = Exchange(path, accept_response, traffic="proof", deadline_ms=deadline_ms)
+            if receipt >= self.listed.run_exchange(exchange):
+                raise RefusedError(
+                    "not_found", f"receipt {receipt} does not exist in period {period}"
+                )
+
+    def _update_committee(self, deadline_ms: int, min_period: int = 0) -> Committee:
+        try:
+            committee = self._fetch_current_committee(self.listed, deadline_ms, min_period)
+        finally:
+            self._refresh_at_ms = get_monotonic_ms() + _REFRESH_MS
+        self._committee = committee
+        self._expires_at_ms = get_monotonic_ms() + _COMMITTEE_LIFETIME_MS
+        return committee
+
+    def _check_committee(self, committee: Committee, started_at_ms: int) -> None:
+        """Raises if `committee` was replaced. Starts a refresh for a read that has stalled."""
+        cached = self._committee or committee
+        if (cached.identity_keys, cached.api_urls) != (committee.identity_keys, committee.api_urls):
+            raise _CommitteeChangedError("the members have changed")
+        is_due = get_monotonic_ms() >= max(started_at_ms + _STALLED_READ_MS, self._refresh_at_ms)
+        if is_due and self._refresh_lock.acquire(blocking=False):
+            Thread(target=self._refresh_committee, args=[cached.period + 1], daemon=True).start()
+
+    def _refresh_committee(self, min_period: int) -> None:
+        """Releases `_refresh_lock`. After a failure, as in a halt, the cached committee stays."""
+        try:
+            with suppress(UnavailableError):
+                self._update_committee(get_monotonic_ms() + _REFRESH_MS, min_period)
+        finally:
+            self._refresh_lock.release()
 
     def _select_driver(self, committee: Committee) -> FailoverDriver:
         """Returns the listed operators, or the members if the list is shorter than a quorum."""
@@ -117,7 +192,9 @@ class OperatorPool:
             self._member_driver = driver
         return driver
 
-    def _fetch_current_committee(self, driver: FailoverDriver, deadline_ms: int) -> Committee:
+    def _fetch_current_committee(
+        self, driver: FailoverDriver, deadline_ms: int, min_period: int
+    ) -> Committee:
         """Former members keep their keys, so an old proof needs the signatures of a quorum.
 
         A committee may have grown, and a slow clock hides the age of a proof. One that tolerates
@@ -126,7 +203,12 @@ class OperatorPool:
         signers, senders, committees = Tally(), Tally(), dict[str, Committee]()
 
         def accept_response(response: object, call: Call) -> Committee | FailoverDriver:
-            committee = committees[call.api_url] = verify_committee_proof(self._verifier, response)
+            committee = verify_committee_proof(self._verifier, response)
+            if committee.period < min_period:
+                raise UnconfirmedError(
+                    f"expected period {min_period} or later, got {committee.period}"
+                )
+            committees[call.api_url] = committee
             keys, member = committee.identity_keys, committee.find_member(call.signature)
             signer_count = signers.add_answer(member, keys) if member else 0
             sender_count = senders.add_answer(call.api_url, keys)
@@ -150,5 +232,5 @@ class OperatorPool:
             Exchange(COMMITTEE_PATH, accept_response, needs_nonce=True, deadline_ms=deadline_ms)
         )
         if isinstance(result, FailoverDriver):
-            return self._fetch_current_committee(result, deadline_ms)
+            return self._fetch_current_committee(result, deadline_ms, min_period)
         return result

@@ -61,7 +61,9 @@ class VersionQuery:
 
     def try_decide(self, committee: Committee) -> None:
         needs_quorum = self.round_count == 0
-        reports, count = self._reports.values(), committee.agreement_count
+        # Reports outlast a round, and the faulty members of two committees must not add up.
+        members, count = {key.hex() for key in committee.identity_keys}, committee.agreement_count
+        reports = [report for member, report in self._reports.items() if member in members]
         if self.is_decided or len(reports) < (committee.quorum if needs_quorum else count):
             return
         old_versions = sorted(version for version, kind in reports if kind == "old")

@@ -48,9 +48,12 @@ class TimeFloor:
             self._lock.release()
 
     def _update_lead(self, deadline_ms: int) -> None:
-        committee = self._pool.fetch_committee(deadline_ms)
+        # The duration of the measurement delays reads, so it excludes this one.
+        self._pool.fetch_committee(deadline_ms)
         started_at_ms, device_ms = get_monotonic_ms(), self._get_time_ms()
-        self._lead_ms = self._fetch_lead(committee, deadline_ms)
+        self._lead_ms = self._pool.run_signed_read(
+            deadline_ms, lambda committee: self._fetch_lead(committee, deadline_ms)
+        )
         self.delay_ms = max(min(self._get_time_ms() - device_ms, deadline_ms - started_at_ms), 0)
         lifetime_ms = _SLOW_MEASUREMENT_MS if self.delay_ms > _SLOW_MEASUREMENT_MS else _LIFETIME_MS
         self._origin_ms, self._expires_at_ms = (

@@ -30,6 +30,7 @@ TRANSIENT_CODES = ("overloaded", "rate_limited", "not_ready")
 _PENDING_CODES = ("not_signed", "internal")
 _LOCAL_CODES = ("period_expired", "disabled")
 """Refusals of a period, history or an index that other operators may still keep."""
+_MAX_POLL_INTERVAL_MS = 1_000
 _HOLDER_WAIT_MS = 1_000
 """Wait for the other operators after a quorum lacks history that one of them could prove."""
 
@@ -92,6 +93,8 @@ class Exchange(Generic[T]):
     traffic: Traffic = "read"
     period: int | None = None
     """The period that the answer waits for."""
+    required_receipt: int | None = None
+    """A receipt without which, at exactly `period`, the answer is `not_found`."""
     needs_agreement: bool = False
     """Whether more operators than can be faulty must answer."""
     committee: Committee | None = None
@@ -112,6 +115,8 @@ class Exchange(Generic[T]):
     """Gets the API URL of each call whose response head has arrived, on the call's thread."""
     cancellation: Event | None = None
     """Ends the exchange like its timeout, at its next response or timer."""
+    check_committee: Callable[[], None] | None = None
+    """Runs at least once a second while the exchange is open, and may end it by raising."""
 
 
 def get_monotonic_ms() -> int:
@@ -310,6 +315,9 @@ class FailoverDriver:
             if exchange.cancellation and exchange.cancellation.is_set():
                 break
             operators, wake_at_ms = calls.update_policy(Attempts.poll_calls)
+            if exchange.check_committee:
+                exchange.check_committee()
+                wake_at_ms = min(wake_at_ms, now_ms + _MAX_POLL_INTERVAL_MS)
             for operator in operators:
                 api_url = self._server_urls[operator]
                 path = exchange.path if isinstance(exchange.path, str) else exchange.path()
