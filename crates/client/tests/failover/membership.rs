@@ -179,6 +179,24 @@ async fn refuse_only_receipt_beyond_the_proved_tree_in_a_halt() {
     check_unavailable(fetch_proof(Behavior::Stale, 2).await);
 }
 
+/// Two former members with a forged list would send the same answers.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: less than a quorum cannot confirm a refusal")]
+async fn report_expired_period_in_a_halt_without_a_quorum() {
+    start_stepped_clock();
+    let mut behaviors = [Behavior::Frozen; 4];
+    behaviors[..2].fill(Behavior::Refusing(ErrorCode::PeriodExpired));
+    let cluster = Cluster::start_servers(&behaviors, &[]).await;
+    edit_membership(&cluster, |membership| membership.age_ms = HOUR_MS);
+    let result = limit_timeouts(&cluster.client, 2_000)
+        .fetch_proof(ReceiptId(0), ProofTarget::Period(Period(9)))
+        .await;
+    assert!(
+        matches!(result, Err(ReadError::Refused(_))),
+        "known issue: less than a quorum cannot confirm a refusal"
+    );
+}
+
 #[tokio::test(start_paused = true)]
 async fn accept_no_time_from_one_member_under_four_urls() {
     start_stepped_clock();
