@@ -109,7 +109,7 @@ impl<F: FnMut(usize, SubmitResult)> Submission<'_, F> {
             code @ (ErrorCode::MalformedRequest
             | ErrorCode::TooLarge
             | ErrorCode::InvalidExpiry) => {
-                let refusals = self.refusals.entry(index).or_insert_with(Tally::new);
+                let refusals = self.refusals.entry(index).or_default();
                 if refusals.add_answer(operator, code) < self.client.get_agreement_count() {
                     return Verdict::Unconfirmed(description);
                 }
