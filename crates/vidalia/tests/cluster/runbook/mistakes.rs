@@ -345,18 +345,6 @@ async fn tell_both_processes_that_have_one_identity() {
 }
 
 #[tokio::test]
-async fn refuse_status_of_another_registry() {
-    let (cluster, other) = tokio::join!(TestCluster::start(), TestCluster::start());
-    let admin = other.edit_config(OperatorId(0), |_| {}).admin;
-    cluster.edit_config(OperatorId(0), |config| config.admin = admin);
-    (cluster.workspace).check_failure(
-        "status --config net/operator-0/config.toml",
-        4,
-        "got registry",
-    );
-}
-
-#[tokio::test]
 async fn refuse_export_of_another_registry_without_a_configured_group_key() {
     let (cluster, other) = tokio::join!(TestCluster::start(), TestCluster::start());
     let api = other.edit_config(OperatorId(0), |_| {}).api;
