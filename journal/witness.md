@@ -78,6 +78,7 @@ And such a document can declare no loss, so unconfirmed operators could never en
 
 A member's time now matches within 250 ms plus half the round trip, in place of 1 s, and a block alone no longer ends the comparison. My first version
 moved the origin at every match, and `add_up_small_steps` showed that steps of 900 ms then stopped adding up.
+On real processes the first request waited 800 ms for its connection, so the time that was taken over stayed 430 ms ahead, and no member confirmed it. The comparison now lasts until a quick report has matched and the operator is confirmed.
 I also tried on paper to hold a restarted process to 250 ms of its witness. A correction of 0.25 to 2 s while all processes are stopped would then be ignored for good, so it keeps the 2 s of a running one.
 
 ## Costs

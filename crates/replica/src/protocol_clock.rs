@@ -136,8 +136,10 @@ impl ProtocolClock {
         self.is_confirmed |= unix_ms.abs_diff(timestamp_ms) <= MAX_BLOCK_OFFSET_MS;
     }
 
-    /// Returns the request to send to all peers, if one is due.
-    pub fn poll_request(&mut self, reading: Now) -> Option<TimeMessage> {
+    /// Returns the request to send to all peers, if one is due. While `is_witness_missing`, the
+    /// members confirm only a time that matches theirs, so the comparison continues.
+    pub fn poll_request(&mut self, reading: Now, is_witness_missing: bool) -> Option<TimeMessage> {
+        self.is_matched &= !is_witness_missing;
         let step_ms = self.origin.find_step_ms(reading);
         match (std::mem::replace(&mut self.step_ms, step_ms), step_ms) {
             (None, Some(step_ms)) => tracing::error!(
@@ -221,7 +223,8 @@ impl ProtocolClock {
             return None;
         }
         self.is_confirmed |= is_confirmed;
-        self.is_matched |= is_confirmed;
+        // The first request may have waited for a connection, which makes its reports inexact.
+        self.is_matched |= is_confirmed && round_trip_ms <= MAX_CLOCK_OFFSET_MS;
         None
     }
 }

@@ -533,7 +533,7 @@ impl Core for Replica {
     }
 
     fn poll_actions(&mut self, reading: Now) -> Result<Vec<Action>, FatalError> {
-        if let Some(request) = self.clock.poll_request(reading) {
+        if let Some(request) = (self.clock).poll_request(reading, !self.host.guard.is_confirmed()) {
             self.host
                 .send_message(Recipient::All, Message::Time(request));
         }

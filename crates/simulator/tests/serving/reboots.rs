@@ -294,6 +294,26 @@ fn sign_no_future_period_after_a_quorum_boots_with_a_future_clock() -> Result<()
 }
 
 #[test]
+fn correct_time_that_was_taken_over_by_a_delayed_request() -> Result<(), Violation> {
+    for (error_ms, delay_ms) in [(1_400, 850), (300, 150)] {
+        let scenario = build_idle_scenario(0, 4);
+        let mut cluster = Cluster::open(&scenario)?;
+        cluster.run_for(2_000)?;
+        let connected_ms = cluster.get_unix_ms() + delay_ms;
+        cluster.set_filter(move |envelope| match envelope.message {
+            Message::Time(_) if envelope.from == OBSERVER => Delivery::Delay {
+                delay_ms: connected_ms.saturating_sub(envelope.unix_ms),
+            },
+            _ => Delivery::Deliver,
+        });
+        cluster.set_clock_error(OBSERVER, error_ms);
+        cluster.reboot_operator(OBSERVER)?;
+        run_until_all_sign(&mut cluster, &[OBSERVER].into(), 9_000)?;
+    }
+    Ok(())
+}
+
+#[test]
 fn stay_unconfirmed_while_the_clock_is_ahead_of_the_members() -> Result<(), Violation> {
     let scenario = build_idle_scenario(0, 4);
     let mut cluster = Cluster::open(&scenario)?;
