@@ -98,7 +98,12 @@ def _upgrade_registry(devnet: Devnet, administrators: _Administrators, next_bina
 
     for index in (1, 2):
         administrators.wait_for_output(index, "status", "and 3 others support it")
-        administrators.run_command(index, approve).check_returncode()
+    administrators.run_command(1, approve).check_returncode()
+    # Operator 3 is offline at the activation, and catches up across it.
+    administrators.replace_binary(3, next_binary)
+    administrators.run_command(2, approve).check_returncode()
+    administrators.wait_for_output(2, "governance list", "protocol version 5\n  ")
+    administrators.restart_operator(3, next_binary)
     for index in range(OPERATOR_COUNT):
         administrators.wait_for_output(index, "governance list", "protocol version 5\n  ")
         assert "invalid frames none" in administrators.run_command(index, "status").stdout
