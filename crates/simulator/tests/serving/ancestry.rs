@@ -4,7 +4,11 @@ use std::cell::Cell;
 
 use vidalia_replica::Message;
 use vidalia_simulator::{Delivery, Envelope};
+use vidalia_sync::ProbeMessage;
 use vidalia_sync::{Item, Message as SyncMessage};
+use vidalia_types::{
+    Epoch, Hash, TreeHead, encode, hash_leaf, hash_node, signed_history::CommitteeProof,
+};
 
 use crate::*;
 
@@ -98,5 +102,56 @@ fn catch_up_without_a_probe_while_the_last_block_is_recent() -> Result<(), Viola
     let [actual, expected] =
         [lagging, OBSERVER].map(|id| cluster.get_frontend(id).unwrap().get_status().height);
     assert!(actual.0 + 5 > expected.0, "{actual} of {expected}");
+    Ok(())
+}
+
+/// Raises the epoch in `proof`, and recomputes the first `level_count` hashes above its leaf.
+fn forge_committee(proof: &mut CommitteeProof, level_count: u8) {
+    // The epoch follows a tag and a 64-bit field.
+    proof.leaf.0[9] += 1;
+    assert_eq!(proof.decode_committee().unwrap().epoch, Epoch(2));
+    let head = &mut proof.governance;
+    if level_count >= 1 {
+        (head.leaf.root, head.leaf.size, proof.path) = (hash_leaf(&proof.leaf.0), 1, Vec::new());
+    }
+    if level_count >= 2 {
+        let root = hash_node(&Hash::default(), &hash_leaf(&encode(&head.leaf)));
+        (head.state.system, head.path) = (TreeHead { root, size: 3 }, vec![Hash::default()]);
+    }
+    if level_count >= 3 {
+        head.checkpoint.root = head.state.compute_root();
+    }
+}
+
+#[test]
+fn ignore_committee_proof_with_an_altered_epoch() -> Result<(), Violation> {
+    for level_count in 0..4 {
+        let (proof_count, max_epoch) = (Cell::new(0), Cell::new(Epoch(0)));
+        let (scenario, faulty) = (build_idle_scenario(0, 4), OperatorId(3));
+        let mut cluster = Cluster::open(&scenario)?;
+        cluster.run_for(5_000)?;
+        // Operators probe only while no block commits.
+        stop_operators(&mut cluster, &list_operators(1..3));
+        cluster.set_filter(|envelope| {
+            let mut message = envelope.message.clone();
+            match (envelope.from == faulty, &mut message) {
+                (true, Message::Ancestry(ProbeMessage::Reply { epoch, .. })) => *epoch = Epoch(2),
+                (true, Message::Ancestry(ProbeMessage::Committee(proof))) => {
+                    forge_committee(proof, level_count);
+                    proof_count.update(|count| count + 1);
+                }
+                (false, Message::Ancestry(ProbeMessage::Reply { epoch, .. })) => {
+                    max_epoch.update(|max_epoch| max_epoch.max(*epoch))
+                }
+                _ => return Delivery::Deliver,
+            }
+            Delivery::Replace(message.into())
+        });
+        cluster.run_for(15_000)?;
+        assert_eq!(max_epoch.get(), Epoch(1), "level_count {level_count}");
+        assert!(proof_count.get() > 0);
+        start_operators(&mut cluster, &list_operators(1..3))?;
+        cluster.run_until_checkpoint(&list_operators(0..3), 10_000)?;
+    }
     Ok(())
 }

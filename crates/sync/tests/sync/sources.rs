@@ -107,6 +107,28 @@ fn finish_although_former_members_agree_on_a_snapshot_that_they_withhold() {
     source.check_rebuilt_disk(&disk);
 }
 
+/// Nine members offer the snapshot, and the other 21 configured peers are newcomers.
+#[test]
+fn take_unapproved_snapshot_although_many_newcomers_are_listed() {
+    let (source, disk) = (Source::create_with_snapshot(), Disk::create_empty());
+    let mut network = Network::new(&source, &[], 0);
+    let newcomers = (101..122).map(|id| (OperatorId(id), (create_server(&source, 1), Offline)));
+    network.servers.extend(newcomers);
+    let mut client = SyncClient::new(
+        network.now,
+        disk.context.clone(),
+        std::sync::Arc::new(vidalia_crypto::Bls),
+        OperatorId(100),
+        network.servers.keys().copied().collect(),
+        Some(get_group_key()),
+        Default::default(),
+        [0; 32],
+    );
+    client.set_restart_bound(Some(BOUND_WITHOUT_RESTARTS));
+    network.run_for(&mut client, 60_000);
+    assert!(network.is_finished);
+}
+
 fn read_files(disk: &Disk) -> BTreeMap<String, Vec<u8>> {
     let read_file = |name: String| {
         let bytes = disk

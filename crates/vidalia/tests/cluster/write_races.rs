@@ -316,6 +316,31 @@ async fn release_pledge_of_the_current_period_without_an_index_and_a_quorum() {
     commit_operation(&create_client(&registry), BANK, ReceiptId(1), build_release).await;
 }
 
+/// The acknowledgment of the pledge precedes its execution at one of the two reachable operators.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: without a quorum, a lagging member fails a release")]
+async fn release_new_pledge_without_a_quorum_while_a_reachable_member_lags() {
+    let cluster = start_cluster_with_pledge().await;
+    wait_for_version(&cluster, 1).await;
+    let report_ages = |operator: OperatorId, _: &Uri, json: &mut Value| {
+        if let Some(ages) = json.get_mut("ages") {
+            let version = u32::from(operator == OperatorId(0));
+            ages[0] = json!({"version": version, "age_ms": 64_000, "is_exact": false});
+        }
+    };
+    let mut registry = start_member_proxies(&cluster, &Barrier::new(true), report_ages).await;
+    for operator in &mut registry.operators[2..] {
+        operator.api_url = start_server(Router::new()).await;
+    }
+    let (client, key) = (create_client(&registry), derive_test_account_key(BANK));
+    let release = client.write_receipt(&key, BANK, ReceiptId(1), build_release);
+    assert_eq!(
+        release.await.unwrap().result.outcome,
+        Outcome::Committed,
+        "known issue: without a quorum, a lagging member fails a release"
+    );
+}
+
 async fn start_cluster_without_index() -> TestCluster {
     TestCluster::start_with(|cluster| {
         for operator in (0..4).map(OperatorId) {

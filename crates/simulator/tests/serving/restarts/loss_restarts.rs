@@ -80,7 +80,7 @@ fn declare_loss_and_ignore_the_holder_of_the_lost_blocks_when_it_returns() -> Re
 }
 
 /// Returns how often the holder has replaced its state before it halts.
-fn halt_holder_by_a_snapshot(are_records_kept: bool) -> Result<u64, Violation> {
+fn halt_holder_by_a_snapshot(absence_ms: u64, are_records_kept: bool) -> Result<u64, Violation> {
     let scenario = build_idle_scenario(0, 4);
     let (mut cluster, restored, holder) = (
         Cluster::open(&scenario)?,
@@ -92,7 +92,7 @@ fn halt_holder_by_a_snapshot(are_records_kept: bool) -> Result<u64, Violation> {
     halt_by_restoring(&mut cluster, backups)?;
     cluster.restart_registry(&restored)?;
     start_operators(&mut cluster, &restored)?;
-    cluster.run_for(120_000)?;
+    cluster.run_for(absence_ms)?;
     cluster.set_filter(move |envelope| match envelope.message {
         Message::CatchUp(_) => Delivery::Drop,
         _ if are_records_kept => Delivery::Deliver,
@@ -112,13 +112,14 @@ fn halt_holder_by_a_snapshot(are_records_kept: bool) -> Result<u64, Violation> {
 
 #[test]
 fn halt_holder_of_lost_blocks_before_a_snapshot_replaces_its_state() -> Result<(), Violation> {
-    assert_eq!(halt_holder_by_a_snapshot(true)?, 0);
+    assert_eq!(halt_holder_by_a_snapshot(60_000, false)?, 0);
+    assert_eq!(halt_holder_by_a_snapshot(120_000, true)?, 0);
     Ok(())
 }
 
 #[test]
 fn halt_holder_of_lost_blocks_that_passes_the_restart_by_a_snapshot() -> Result<(), Violation> {
-    assert_eq!(halt_holder_by_a_snapshot(false)?, 1);
+    assert_eq!(halt_holder_by_a_snapshot(120_000, false)?, 1);
     Ok(())
 }
 

@@ -1,5 +1,7 @@
 //! Restart documents that reset the block time.
 
+use vidalia_simulator::DisturbanceKind;
+
 use super::*;
 
 const FUTURE_MS: u64 = 420_000;
@@ -226,5 +228,58 @@ fn endorse_reset_without_a_witness_only_if_it_resumes_after_the_report() -> Resu
         endorse_document(&cluster, OBSERVER.0, &file),
         "neither keeps nor declares lost",
     );
+    Ok(())
+}
+
+#[test]
+fn find_no_conflict_in_a_slow_replay_after_a_reset_and_a_switch() -> Result<(), Violation> {
+    let (mut scenario, replay_start_ms) = (build_idle_scenario(0, 4), 240_000);
+    scenario.add_disturbance(
+        &[OBSERVER].into(),
+        replay_start_ms,
+        replay_start_ms + 30_000,
+        DisturbanceKind::SlowJobs {
+            max_delay_ms: 1_000,
+        },
+    );
+    let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
+    let start_unix_ms = cluster.get_unix_ms();
+    cluster.start_with_future_clocks(&all, 2 * FUTURE_MS as i64)?;
+    cluster.run_for(10_000)?;
+    halt_by_correcting_clocks(&mut cluster, &all)?;
+    stop_operators(&mut cluster, &all);
+    cluster.restart_registry(&all)?;
+    start_operators(&mut cluster, &all)?;
+    run_until_signing(&mut cluster, &all)?;
+    // In a later epoch, `restart.public` no longer supplies the exclusion.
+    reshare_key(&mut cluster)?;
+    cluster.run_for(start_unix_ms + replay_start_ms - cluster.get_unix_ms())?;
+    for _ in 0..5 {
+        cluster.stop_operator(OBSERVER);
+        cluster.start_operator(OBSERVER)?;
+        cluster.run_until(40_000, |cluster| cluster.get_governance(OBSERVER).is_some())?;
+        cluster.run_for(500)?;
+        let conflict = Restriction::ConflictingChain;
+        assert!(!has_restriction(&cluster, OBSERVER, conflict));
+    }
+    run_until_signing(&mut cluster, &all)
+}
+
+#[test]
+fn follow_reset_without_its_document_from_each_earlier_protocol_version() -> Result<(), Violation> {
+    for protocol_version in (1..=3).map(ProtocolVersion) {
+        let mut scenario = build_idle_scenario(0, 4);
+        scenario.setup.protocol_version = protocol_version;
+        let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
+        cluster.start_with_future_clocks(&all, 2 * FUTURE_MS as i64)?;
+        cluster.run_for(10_000)?;
+        halt_by_correcting_clocks(&mut cluster, &all)?;
+        stop_operators(&mut cluster, &all);
+        cluster.upgrade_operators()?;
+        cluster.restart_registry(&list_operators(1..4))?;
+        start_operators(&mut cluster, &all)?;
+        cluster.run_for(100_000)?;
+        run_until_signing(&mut cluster, &all)?;
+    }
     Ok(())
 }
