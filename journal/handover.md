@@ -60,4 +60,6 @@ Each member sends three short messages to every other one for each switch. A res
 
 Seed 1000700419 halts. A final block of an earlier release has no handover, so fetching it needs replies from a quorum of the previous committee until the
 next one has signed. Accepting it without them would let an absent operator follow an abandoned one again.
-`fetch_final_block_of_an_earlier_release_after_removed_members_have_left` is expected to fail.
+`fetch_final_block_of_an_earlier_release_after_removed_members_have_left` is expected to fail. Step 1 of the upgrade therefore waits until every member
+has the last switch. The schedules had upgraded at any moment, against that step, and now wait as it does. Until then former members stay
+honest, because the simulator runs the blocks of an earlier release under the present rules of catch-up.

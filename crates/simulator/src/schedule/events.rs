@@ -20,7 +20,7 @@ const CLOCK_ERRORS_MS: [i64; 4] = [-86_400_000, -2_500, 2_500, 86_400_000];
 impl Schedule<'_> {
     /// Returns whether the event starts a resharing.
     pub(super) fn apply_event(&mut self) -> Result<bool, Violation> {
-        if self.rng.random() {
+        if self.rng.random() && !self.is_switch_pending() {
             self.cluster.upgrade_operators()?;
         }
         if self.rng.random_ratio(2, 5) && self.try_start_ceremony()? {

@@ -62,7 +62,7 @@ pub fn run_schedule(seed: u64) -> Result<RunReport, SimulationError> {
         .and_then(|()| match seed % 5 {
             // Unless an event has upgraded the operators, a restart block activates version 4.
             3 => Ok(()),
-            _ => schedule.cluster.upgrade_operators(),
+            _ => schedule.upgrade_after_switch(),
         })
         .and_then(|()| schedule.check_recovery())
         .and_then(|()| match seed % 5 {
@@ -237,7 +237,8 @@ impl Schedule<'_> {
     }
 
     /// Moves to the newest epoch that one of its honest members has reached. Former members are then
-    /// outside every bound, and half of them turn faulty.
+    /// outside every bound, and half of them turn faulty, unless a member needs their replies to fetch
+    /// a final block without a handover.
     fn follow_committee(&mut self) {
         for operator in &self.operators - &self.faulty {
             if let Some(governance) = self.cluster.get_governance(operator)
@@ -246,7 +247,9 @@ impl Schedule<'_> {
                 && members.contains(&operator)
             {
                 let former = (&list_members(&self.governance) - &members).into_iter();
-                self.faulty.extend(former.filter(|_| self.rng.random()));
+                let may_leave = self.cluster.is_upgraded() || !self.is_switch_pending();
+                self.faulty
+                    .extend(former.filter(|_| self.rng.random() && may_leave));
                 self.next_members.take_if(|next| *next == members);
                 self.governance = governance;
             }

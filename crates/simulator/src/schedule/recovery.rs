@@ -35,6 +35,35 @@ impl Schedule<'_> {
         }
     }
 
+    /// Returns whether step 1 of the upgrade is incomplete: a change of the members is ready, or an
+    /// honest member is not known to have the last switch.
+    pub(super) fn is_switch_pending(&self) -> bool {
+        let find_state = |id: &OperatorId| self.cluster.get_governance(*id);
+        let states = self.operators.iter().filter_map(find_state);
+        let Some(latest) =
+            states.max_by_key(|state| (state.get_committee().epoch, state.get_revision()))
+        else {
+            return false;
+        };
+        let epoch = latest.get_committee().epoch;
+        let lacks_switch = |id: &OperatorId| {
+            find_state(id).is_none_or(|state| state.get_committee().epoch < epoch)
+        };
+        (latest.get_running_ceremony()).is_some_and(|ceremony| {
+            ceremony.is_switch_ready && latest.is_membership_change(ceremony)
+        }) || (epoch.0 > 1
+            && (&list_members(&latest) - &self.faulty)
+                .iter()
+                .any(lacks_switch))
+    }
+
+    pub(super) fn upgrade_after_switch(&mut self) -> Result<(), Violation> {
+        if !self.cluster.is_upgraded() && self.is_switch_pending() {
+            self.check_recovery()?;
+        }
+        self.cluster.upgrade_operators()
+    }
+
     fn find_unmet_condition(&self, period: Period) -> Option<String> {
         let members = self.list_honest_members();
         let get_status = |id: &OperatorId| Some(self.cluster.get_frontend(*id)?.get_status());
