@@ -1,46 +1,73 @@
-# Review of the tests that changed after 0.2.0
+# Review of the tests that changed with flow control
 
-A model that wrote none of the changes read the differences in tests, checkers, schedules, mutations and guarantees from `d3630c21` to `1bc6334e`.
-It also compared the test names of both commits, and undid doubtful edits to see what they had been for. Tests of deleted files were judged by their names and replacements.
+A model that wrote none of the changes compared every test function that changed or was deleted since `a1b678e` in
+consensus, simulator, replica, node and testbed. No safety test became weaker. No product code changed in this review.
 
-## Coverage that was lost, and is restored
+## Weaker properties
 
-| Deleted or changed | Behavior that still needs a test | Now |
-|---|---|---|
-| `activate_version_2_under_load_with_one_member_offline` | The lag of an activation under load with a member absent, and its catch-up. The successor has no load, and the rolling upgrade had every member online. | `rolling_upgrade.py` stops one operator before the last approval. One run: 22,500 commits, no unknown outcome, a lag of at most 309 ms. |
-| `ignore_halt_proofs_with_an_altered_period_or_state` | A peer's forged group signature. Nothing tested the committee proof of the probe. | `ignore_committee_proof_with_an_altered_epoch`, which fails without the signature check |
-| Two tests of halt proofs after a reset of the block time | A reset from earlier protocol versions, and a slow replay in a later epoch | Both are back, without the proofs. |
-| `take_unapproved_snapshot_although_many_newcomers_are_listed` | The same | It is back, and passes. |
-| The absence of a holder of lost blocks grew from 60 s to 120 s | The halt after 60 s, which now precedes the snapshot | Both are tested. |
+| Property | Before | Now | Action |
+|---|---|---|---|
+| Complaint about most lanes omitted, without reports | 1.1 s | waits 5 s for reports | documented |
+| Omission of one lane | documented as 1.5, 5.5 or 6.6 s | 1.6 to 11.4 s: the delays add up, and eight commits can take over 1.5 s | `bound_omission_by_quick_and_slow_leaders`; documentation corrected |
+| Omission of a 190 KB batch at 500 requests/s | 5 s | 12.7 s | documented |
+| A small batch behind a flood that is 1 s old | next block | after all due batches | `let_small_batch_wait_only_for_due_batches_of_a_flood`; documented |
+| Slow execution excuses an omission | yes | no, so overload can replace an honest leader | documented |
+| Refusal of clients while the own batch is omitted | 0.9 s | 2.5 s | already documented |
+| Backlog for a single signer | all | 72% | rule already documented |
 
-## A fix that was incomplete
+These rules stay. The leader's order and the voters' deadlines share the due times, and shorter deadlines replaced
+saturated honest leaders, so no change would have been small or safe.
 
-`release_pledge_of_the_current_period_without_an_index_and_a_quorum` became a passing test, but gained a wait until both reachable members have the pledge.
-With its original trigger, ten releases directly after their pledges, one of three runs got a `version_conflict` on a loaded machine. By reading, a member that has not yet
-executed the pledge leaves only `f` reports of it. The rejection changes nothing. `release_new_pledge_without_a_quorum_while_a_reachable_member_lags` is the expected failure.
+A later verdict, by reading: the first three rows are the open bug of `complain_about_every_omission_within_the_deadline_of_a_period`,
+with `complain_about_omitted_large_batch_within_the_deadline_of_a_period` for the large batch, and the fifth is that of `sign_on_time_with_a_tenth_of_a_core`. The other three are
+scheduling rules; no test shows that they miss a promised deadline.
 
-## Guarantees
+Two properties still held but had lost their tests, which are restored: the ordering rate under a flood that is 1 s old,
+and queueing in a full read pool. The scripted helper `finish_round` waits 200 ms, not 100 ms, but
+`propose_at_half_the_pace_near_the_ordering_rate` fails if an idle leader slows down. The simulator's replay of fork
+evidence is gone, and a scripted test covers that rule.
 
-- One memory snapshot or false confirmation had become a breach of the assumptions. It only makes that operator faulty.
-- Lost data with intact secrets had come to need the absence of Byzantine members. Only restored secrets need that.
-- Catch-up now needs a quorum, which the page did not say.
+## Mutations
 
-Each case that moved to the assumptions has its argument and a test of the behavior. Unattended recovery from a reboot of all is given up by design.
+Each of 55 mutations disabled one mechanism of consensus, selected at run time in one build. The unit and scripted tests
+caught 52. Every new test that a mutation targeted failed under at least one.
 
-## Accepted
-
-| Change | Reason |
+| Survivor | Now caught by |
 |---|---|
-| `Setup::with_fixed_leaders` | It keeps the input of 0.2.0, and runs version 4. Both delays under the new order are expected failures. In one, three faulty leaders follow each other at timeouts of 9.6 to 19.2 s, and signing resumes after 44.3 s instead of 40. |
-| Longer timeouts of mock clients | They check results. With the 15 old values, the 112 tests of those files had the same results twice, at a load average above 60. |
-| The checker skips proofs of excluded periods from Byzantine operators | No promise covers them. The 141 tests of `serving` do not need the exemption; the seeds were not run without it. |
-| Administrators in the simulator confirm `f + 1` members | That is the procedure. They confirm no rolled-back disk, and the others must be confirmed by peers. |
-| Schedules upgrade only after every honest member has the last switch | This made seed 1000700419 pass, and fixes nothing. It follows the changed procedure, and the old trigger remains as an expected failure, which the known issues must list. |
-| 1 s of load in `download_no_snapshot_that_is_larger_than_the_missing_blocks` | Without it the expected failure no longer shows. |
-| A barrier in the rebuild tests, virtual clocks in client tests, four tests for 100 partition seeds | The same sizes and seeds, and equal or stricter bounds. |
-| The phases of CI | The two nextest profiles are complements, and ignored tests and doc tests still run. |
-| Mutations | Each of 0.2.0 remains, or has a successor for the rule that replaced it. They were only checked to apply. |
-| Tests of file times, peer versions, approvals of version 2, `successor.public` and the dating of pledges by proofs | The mechanisms are gone, and the replacements assert the outcome. |
+| No 4 s limit on a busy leader's queue | `bound_omission_by_quick_and_slow_leaders` (new) |
+| No longer wait for reports after a long round | `wait_longer_for_reports_of_the_last_quorum_after_a_long_round` (new) |
+| Joining complaints in every view | the simulator's `keep_signing_with_slow_votes_and_short_round_trips_while_faulty_members_leave_and_return` |
 
-Two restarts need more from administrators than before, and their tests say so. Endorsers that saw a withheld final commit must apply the document,
-and a member that has signed the handover makes a second document necessary.
+Sending a report with a batch has no test of its own; only `pace_busy_lane_by_its_link` notices its removal.
+The 11.4 s are one operator's first complaint against scripted peers, and no simulated cluster runs that leader.
+
+# Review of the tests that changed from `d8fc6ec` to `b33fda0`
+
+A model that wrote none of these changes read every removed line of a test, test helper, simulator check or script, in 63 files.
+No existing test became an expected failure or was ignored. Three names are gone, and each has a successor.
+
+## Weaker
+
+| Test | What it lost | Action |
+|---|---|---|
+| `give_successor_three_of_the_slowest_recent_rounds_…` | Its five cases moved to the second successor. The first had none with moderate or single slow round trips. | Three such cases added |
+| The page's "verify a receipt without calling most operators" | Calls for the time no longer count, and have no upper bound. | Restored by the model that fixed the clients |
+| The page's age of a proof | It was exactly 0 s, and could now be negative. | The same |
+| `decode_cache_of_version_2`, now `decode_cache_of_version_3` | No test opens such a cache and sees it rebuilt. | The same |
+| `truncate_input_that_an_error_repeats` | Its path was halved to fit a lower limit of the header, whose refusal has no test. | Added by the model that fixed the node |
+| `halt_holder_of_abandoned_block_that_passes_the_restart_by_a_snapshot` | The newcomer now gets the document. | The old case is an expected failure. |
+| The mutation `tenfold-window` | Another test must catch it, so no mutation targets `sign_on_time_and_keep_the_rate_under_overload`. | None |
+
+## As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| Load tests | Each seed has the median's old bound. The `slow` case keeps its median, and gains a bound for each seed. |
+| The simulator's acknowledgments under pruning | An exemption is gone. |
+| The restart model | The unmutated search now has the mutant's four blocks. The known halt is an expected failure. |
+| Backfill tests | `has_required_history` has the old assertions, and most tests also assert the new `is_history_complete`. |
+| Client tests with a stepped clock | The counts and timeouts are unchanged. |
+| Refusals in all three clients | They now come for one request. New tests require an unknown outcome if a whole call is refused. |
+| Failed writes of secrets | The test still restarts the operator at each failing operation. |
+| The history fuzz target | It compares the batches too, and a backfilled certificate with the original grandchild's. |
+| A byte-order mark, `receipt_id`, `--proof` to an unwritable path, reads after a start in a halt | They assert a changed behavior just as exactly. |
