@@ -348,7 +348,6 @@ fn leave_the_free_calls_to_earlier_writes() {
 
 /// After an outage, the oldest writes have about 3 s left, and a loaded commit takes one.
 #[test]
-#[should_panic(expected = "known issue: an outage delays the hedges of later writes")]
 fn hedge_dropped_write_within_2_seconds_after_an_outage() {
     let (mut pool, healed_ms) = (Pool::new(4, 64, 1), 9_000);
     let start_write = |pool: &mut Pool, now_ms| {
@@ -364,10 +363,7 @@ fn hedge_dropped_write_within_2_seconds_after_an_outage() {
     let [early, late] =
         [2_000, 5_000].map(|delay_ms| dropped.poll_calls(&mut pool, healed_ms + delay_ms).0.len());
     assert!(early + late > 0);
-    assert!(
-        early > 0,
-        "known issue: an outage delays the hedges of later writes"
-    );
+    assert!(early > 0);
 }
 
 #[test]

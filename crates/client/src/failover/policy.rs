@@ -340,7 +340,19 @@ impl Attempts {
         is_responsive.then_some(MAX_SPECULATIVE_HEDGES + burst_count)
     }
 
+    /// Lowers the answer timeout of a write's call to the present one. The first answers after an
+    /// outage raise that for a moment, in which the oldest writes are sent.
+    fn shorten_timeout(&mut self, pool: &Pool, index: usize) {
+        let (stage, call) = ((Traffic::Write, Phase::Answer), &mut self.calls[index]);
+        if (self.plan.traffic, call.phase) == stage {
+            let excess_ms = call.timeout_ms.saturating_sub(pool.get_timeout_ms(stage));
+            call.timeout_ms -= excess_ms;
+            call.late_at_ms = call.late_at_ms.saturating_sub(excess_ms);
+        }
+    }
+
     fn try_hedge_call(&mut self, pool: &mut Pool, now_ms: u64, index: usize) {
+        self.shorten_timeout(pool, index);
         if self.calls[index].is_replaced || now_ms < self.calls[index].late_at_ms {
             return;
         }

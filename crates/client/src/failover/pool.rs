@@ -20,6 +20,8 @@ const ALIVE_DURATION_MS: u64 = 100;
 const MIN_TIMEOUTS_MS: [u64; 2] = [200, 500];
 const INITIAL_TIMEOUTS_MS: [u64; 2] = [500, 800];
 const MAX_TIMEOUT_MS: u64 = 3_000;
+/// A longer latency is that of an outage, and says nothing about the calls that follow it.
+const MAX_SAMPLE_MS: u64 = 2 * MAX_TIMEOUT_MS;
 /// Open calls that an operator still gets after a refusal.
 const MIN_WINDOW: usize = 4;
 /// An operator that refused a write within this time may still have a backlog.
@@ -264,8 +266,13 @@ impl Pool {
         let entry = &mut self.operators[operator];
         entry.connected_until_ms = now_ms + CONNECTION_LIFETIME_MS;
         let estimate = &mut entry.estimates[traffic as usize][phase as usize];
+        let previous_ms = estimate.map(|old| old.latency_ms);
+        let latency_ms = match latency_ms > MAX_SAMPLE_MS {
+            true => previous_ms.unwrap_or(INITIAL_TIMEOUTS_MS[phase as usize] / 2),
+            false => previous_ms.map_or(latency_ms, |old_ms| (3 * old_ms + latency_ms) / 4),
+        };
         *estimate = Some(Estimate {
-            latency_ms: estimate.map_or(latency_ms, |old| (3 * old.latency_ms + latency_ms) / 4),
+            latency_ms,
             passed_at_ms: now_ms,
             highest_rank: estimate.map_or(rank, |old| old.highest_rank.max(rank)),
         });

@@ -295,7 +295,19 @@ export class Attempts {
     return MAX_SPECULATIVE_HEDGES + Math.floor((openCount * BUDGET_DURATION_MS) / timeoutMs);
   }
 
+  /**
+   * Lowers the answer timeout of a write's call to the present one. The first answers after an
+   * outage raise that for a moment, in which the oldest writes are sent.
+   */
+  #shortenTimeout(call: OpenCall): void {
+    if (this.plan.traffic !== "write" || call.phase !== "answer") return;
+    const excessMs = Math.max(0, call.timeoutMs - this.pool.getTimeoutMs("write", "answer"));
+    call.timeoutMs -= excessMs;
+    call.lateAtMs -= excessMs;
+  }
+
   #tryHedgeCall(nowMs: number, call: OpenCall): void {
+    this.#shortenTimeout(call);
     if (call.isReplaced || nowMs < call.lateAtMs) return;
     const [limit, budget] = [
       this.#assessLateCall(nowMs, call),

@@ -11,6 +11,8 @@ const ALIVE_DURATION_MS = 100;
 const MIN_TIMEOUTS_MS = { head: 200, answer: 500 };
 const INITIAL_TIMEOUTS_MS = { head: 500, answer: 800 };
 const MAX_TIMEOUT_MS = 3_000;
+/** A longer latency is that of an outage, and says nothing about the calls that follow it. */
+const MAX_SAMPLE_MS = 2 * MAX_TIMEOUT_MS;
 
 export type Traffic = "checkpoint" | "proof" | "read" | "write";
 export type Phase = "head" | "answer";
@@ -202,10 +204,13 @@ export class Pool {
 
   recordLatency(operator: Operator, traffic: Traffic, phase: Phase, sample: Estimate): void {
     const estimates = this.#getEstimates(traffic, phase);
-    const previous = estimates.get(operator) ?? sample;
+    const isOutage = sample.latencyMs > MAX_SAMPLE_MS;
+    const firstMs = isOutage ? INITIAL_TIMEOUTS_MS[phase] / 2 : sample.latencyMs;
+    const previous = estimates.get(operator) ?? { ...sample, latencyMs: firstMs };
+    const latencyMs = isOutage ? previous.latencyMs : sample.latencyMs;
     operator.connectedUntilMs = sample.passedAtMs + CONNECTION_LIFETIME_MS;
     estimates.set(operator, {
-      latencyMs: Math.floor((3 * previous.latencyMs + sample.latencyMs) / 4),
+      latencyMs: Math.floor((3 * previous.latencyMs + latencyMs) / 4),
       passedAtMs: sample.passedAtMs,
       highestRank: Math.max(previous.highestRank, sample.highestRank),
     });

@@ -270,7 +270,19 @@ class Attempts:
             burst_count = burst_count * _BUDGET_DURATION_MS // call.timeout_ms
         return _MAX_SPECULATIVE_HEDGES + burst_count if is_responsive else math.inf
 
+    def _shorten_timeout(self, call: _OpenCall) -> None:
+        """Lowers the answer timeout of a write's call to the present one.
+
+        The first answers after an outage raise that for a moment, in which the oldest writes are
+        sent.
+        """
+        if (self._plan.traffic, call.phase) == ("write", "answer"):
+            excess_ms = max(0, call.timeout_ms - self._pool.get_timeout_ms("write", "answer"))
+            call.timeout_ms -= excess_ms
+            call.late_at_ms -= excess_ms
+
     def _try_hedge_call(self, now_ms: int, call: _OpenCall) -> None:
+        self._shorten_timeout(call)
         if call.is_replaced or now_ms < call.late_at_ms:
             return
         limit, budget = self._assess_late_call(now_ms, call), self._pool.budgets[self._plan.traffic]

@@ -22,6 +22,8 @@ _ALIVE_DURATION_MS = 100
 _MIN_TIMEOUTS_MS = {"head": 200, "answer": 500}
 _INITIAL_TIMEOUTS_MS = {"head": 500, "answer": 800}
 _MAX_TIMEOUT_MS = 3_000
+# A longer latency is that of an outage, and says nothing about the calls that follow it.
+_MAX_SAMPLE_MS = 2 * _MAX_TIMEOUT_MS
 
 
 class Estimate(NamedTuple):
@@ -174,10 +176,14 @@ class Pool:
         self, operator: Operator, traffic: Traffic, phase: Phase, sample: Estimate
     ) -> None:
         estimates = self._estimates[traffic, phase]
-        previous = estimates.get(operator, sample)
+        is_outage = sample.latency_ms > _MAX_SAMPLE_MS
+        first_ms = _INITIAL_TIMEOUTS_MS[phase] // 2 if is_outage else sample.latency_ms
+        first = Estimate(first_ms, sample.passed_at_ms, sample.highest_rank)
+        previous = estimates.get(operator, first)
+        latency_ms = previous.latency_ms if is_outage else sample.latency_ms
         operator.connected_until_ms = sample.passed_at_ms + _CONNECTION_LIFETIME_MS
         estimates[operator] = Estimate(
-            (3 * previous.latency_ms + sample.latency_ms) // 4,
+            (3 * previous.latency_ms + latency_ms) // 4,
             sample.passed_at_ms,
             max(previous.highest_rank, sample.highest_rank),
         )
