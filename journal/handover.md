@@ -60,6 +60,8 @@ Each member sends three short messages to every other one for each switch. A res
 
 Seed 1000700419 halts. A final block of an earlier release has no handover, so fetching it needs replies from a quorum of the previous committee until the
 next one has signed. Accepting it without them would let an absent operator follow an abandoned one again.
-`fetch_final_block_of_an_earlier_release_after_removed_members_have_left` is expected to fail. Step 1 of the upgrade therefore waits until every member
+Release 0.2.0 resumed in that case, so it is a regression. It needs over a third of the previous committee to stop, and stands among the assumptions.
+`fetch_final_block_of_an_earlier_release_only_from_a_quorum_of_its_committee` shows the halt, and that one removed operator ends it.
+Step 1 of the upgrade therefore waits until every member
 has the last switch. The schedules had upgraded at any moment, against that step, and now wait as it does. Until then former members stay
 honest, because the simulator runs the blocks of an earlier release under the present rules of catch-up.

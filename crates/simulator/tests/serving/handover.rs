@@ -365,6 +365,7 @@ fn start_next_epoch_within_300_ms_of_the_final_proposal() -> Result<(), Violatio
 
 /// Replaces three members while the fourth is absent. One newcomer and two removed members stop before
 /// the next committee has signed. Returns whether it signs once the absent member has returned.
+/// Otherwise it must sign once a quorum of the previous committee runs.
 fn return_after_removed_members_have_left(version: ProtocolVersion) -> Result<bool, Violation> {
     let scenario = build_versioned_scenario(0, 4, version);
     let (mut cluster, absent) = (Cluster::open(&scenario)?, OperatorId(3));
@@ -389,7 +390,11 @@ fn return_after_removed_members_have_left(version: ProtocolVersion) -> Result<bo
     cluster.upgrade_operators()?;
     cluster.start_operator(absent)?;
     match cluster.run_until_checkpoint(&list_operators(3..6), 60_000) {
-        Err(violation) if violation.property == Property::Recovery => Ok(false),
+        Err(violation) if violation.property == Property::Recovery => {
+            cluster.start_operator(OperatorId(1))?;
+            cluster.run_until_checkpoint(&list_operators(3..6), 60_000)?;
+            Ok(false)
+        }
         result => result.map(|()| true),
     }
 }
@@ -400,12 +405,6 @@ fn fetch_handover_after_removed_members_have_left() {
 }
 
 #[test]
-#[should_panic(
-    expected = "known issue: an old final block needs a quorum of the previous committee"
-)]
-fn fetch_final_block_of_an_earlier_release_after_removed_members_have_left() {
-    assert!(
-        return_after_removed_members_have_left(ProtocolVersion::V3).unwrap(),
-        "known issue: an old final block needs a quorum of the previous committee"
-    );
+fn fetch_final_block_of_an_earlier_release_only_from_a_quorum_of_its_committee() {
+    assert!(!return_after_removed_members_have_left(ProtocolVersion::V3).unwrap());
 }
