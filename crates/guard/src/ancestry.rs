@@ -98,9 +98,12 @@ impl ChainGuard {
     /// Returns `None` until a quorum has reported. Further reports can only lower the bound.
     pub fn find_restart_bound(&self) -> Option<RestartBound> {
         let ancestry = &self.ancestry;
-        // The first epoch has no group key, and so no restart.
-        let reported_id = if ancestry.is_current || ancestry.committee_epoch == Epoch(0) {
+        let reported_id = if ancestry.committee_epoch == Epoch(0) {
+            // The first epoch has no group key, and so no restart.
             RestartId::default()
+        } else if ancestry.is_current {
+            // The signed block of an operator that abstains may precede the restarts of its chain.
+            ancestry.reached_id
         } else {
             let reports = ancestry.iterate_member_reports();
             let mut ids = Vec::from_iter(reports.map(|report| report.reached_id));

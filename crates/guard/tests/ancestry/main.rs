@@ -46,6 +46,7 @@ enum Step {
     Endorse(usize, u16),
     Apply(usize, u16),
     Follow(u16),
+    RecordCommit,
     Switch(usize),
     RestartProcess(usize),
     WipeData(usize),
@@ -116,6 +117,7 @@ impl Model {
     fn list_steps(self) -> Vec<Step> {
         let numbers = 1..=DOCUMENT_COUNT - u16::from(self.has_switch);
         let mut steps = vec![Step::BecomeCurrent, Step::WipeData(0), Step::WipeData(1)];
+        steps.push(Step::RecordCommit);
         for index in 0..HONEST_COUNT {
             steps.extend([Step::RestartProcess(index), Step::ReceiveReport(index)]);
             steps.extend(self.has_switch.then_some(Step::Switch(index)));
@@ -196,6 +198,7 @@ impl Model {
                 state.is_complete(number).then_some(())?;
                 next.members[0].try_follow(number)?;
             }
+            Step::RecordCommit => next.members[0].try_record_commit()?,
             Step::Switch(index) => {
                 next.handover_number = state.find_handover_number();
                 next.members[index].try_switch(next.handover_number?)?;

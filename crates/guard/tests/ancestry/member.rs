@@ -90,11 +90,14 @@ impl Member {
 
     /// Returns the latest consensus epoch that it has endorsed or reached.
     pub fn get_last_id(&self) -> RestartId {
-        (self.signed.get_restart_id()).max(build_id(self.recorded_number))
+        (self.signed.get_restart_id())
+            .max(build_id(self.recorded_number))
+            .max(self.data_id.unwrap_or_default())
     }
 
     pub fn may_sign_handover(&self, number: u16) -> bool {
-        self.data_id == Some(build_id(number)) && self.get_last_id() == build_id(number)
+        let id = build_id(number);
+        self.data_id == Some(id) && self.signed.get_restart_id() == id && self.get_last_id() == id
     }
 
     fn set_committee(&mut self, epoch: Epoch) {
@@ -129,18 +132,26 @@ impl Member {
     }
 
     pub fn try_apply(&mut self, number: u16) -> Option<()> {
-        (build_id(number) > self.signed.get_restart_id()).then(|| {
+        let id = build_id(number);
+        (id > self.signed.get_restart_id() && self.data_id <= Some(id)).then(|| {
             self.recorded_number = self.recorded_number.max(number);
-            self.record_block(build_id(number));
+            self.record_block(id);
         })
     }
 
-    /// Commits and records the first block of `id` in the running process.
+    /// Commits the first block of `id` in the running process.
     fn commit_block(&mut self, id: RestartId) {
         self.guard
             .handle_commit(&build_block(id), BlockHash::default());
+        self.data_id = Some(id);
+    }
+
+    /// Makes the last committed block the signed block, which a member that abstains defers.
+    pub fn try_record_commit(&mut self) -> Option<()> {
+        let id = (self.data_id).filter(|id| *id > self.signed.get_restart_id())?;
         self.record_block(id);
         self.guard.finish_write(self.signed);
+        Some(())
     }
 
     pub fn try_follow(&mut self, number: u16) -> Option<()> {
@@ -150,11 +161,11 @@ impl Member {
 
     /// Enters the next epoch by the handover under restart `number`.
     pub fn try_switch(&mut self, number: u16) -> Option<()> {
-        (self.data_id? == build_id(number)).then(|| {
-            self.set_committee(NEXT_EPOCH_ID.epoch);
-            self.guard
-                .handle_epoch_start(&build_position(NEXT_EPOCH_ID));
-            self.commit_block(NEXT_EPOCH_ID);
-        })
+        (self.data_id? == build_id(number)).then_some(())?;
+        self.set_committee(NEXT_EPOCH_ID.epoch);
+        self.guard
+            .handle_epoch_start(&build_position(NEXT_EPOCH_ID));
+        self.commit_block(NEXT_EPOCH_ID);
+        self.try_record_commit()
     }
 }
