@@ -257,6 +257,12 @@ impl Running {
                 .iter_mut()
                 .zip([batches])
                 .for_each(|(consensus, batches)| consensus.handle_verified_batches(now, batches)),
+            RunningCompletion::Executed(Err(error))
+                if error.is_corruption() && !host.guard.is_halted() =>
+            {
+                tracing::error!(%error, "execution has read corrupt data");
+                self.start_rebuild(host, Rebuild::Corrupt)
+            }
             RunningCompletion::Executed(execution) => self.finish_execution(host, now, execution?),
             RunningCompletion::Fetched(batches) => {
                 if let Some(commit) = self.catch_up.insert_batches(now.monotonic_ms, batches) {

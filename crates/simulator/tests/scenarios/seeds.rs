@@ -7,7 +7,8 @@ fn keep_every_promise_in_the_fixed_seeds() {
     // In seed 26860, a faulty leader inherits an increased timeout.
     // In seed 42015, honest operators have different timeouts when three faulty ones lead in a row.
     // In seed 1077, the backfill finds an altered block that no replay has executed.
-    for seed in (0..60).chain([1_077, 26_860, 42_015]) {
+    // In seeds 20010204 and 20014415, execution appends to terms that have become corrupt.
+    for seed in (0..60).chain([1_077, 26_860, 42_015, 20_010_204, 20_014_415]) {
         run_scenario(&Scenario::generate(seed, None)).unwrap_or_else(|error| panic!("{error}"));
     }
 }
