@@ -292,10 +292,24 @@ impl TestCluster {
         let registry = tokio::time::timeout(TIMEOUT, processes.start_cluster(&progress)).await;
         let registry =
             registry.unwrap_or_else(|_| panic!("{}", processes.read_log_tail(OperatorId(0))));
-        Self {
+        let cluster = Self {
             registry: registry.unwrap(),
             processes,
             workspace,
+        };
+        cluster.wait_until_committee_is_stored().await;
+        cluster
+    }
+
+    /// Waits for `committee.public` at each operator. A background job writes it, and readiness
+    /// does not depend on that job, so an operator that is stopped at once can lack the file.
+    async fn wait_until_committee_is_stored(&self) {
+        let layout = self.processes.get_layout();
+        for operator in &self.registry.operators {
+            let config = layout.load_config(operator.id.unwrap()).unwrap();
+            let path = config.secrets_directory.join("committee.public");
+            let description = format!("{} exists", path.display());
+            wait_until(&description, async || path.exists().then_some(())).await;
         }
     }
 
