@@ -47,5 +47,6 @@ about 310 KB with 100 by extrapolation, because the first governance leaf holds 
 it for its first live proof, listing or release, and again after 60 s. That takes 2.5 s at 1 Mbit/s, and exceeds the default
 timeout below 128 kbit/s. The Rust client therefore asks one operator for it instead of three. A leaf with only the identity
 keys and URLs would have about 15 KB, and needs a change of the state's layout; it was not built.
+The known issue's test later measured the leaf alone at 334 KB with 100 members, which takes 20 s at 134 kbit/s.
 
 A refusal in a halt needs a quorum of reachable members unless the client has the committee already. Before, `f + 1` sufficed.

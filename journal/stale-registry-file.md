@@ -17,7 +17,7 @@ The feed and the listings had the same rule, and a committee that had grown had 
 Before such an answer, the client has `2f + 1` operators of its file confirm the members' URLs. Each
 listed URL that is no member's, and each further fault that a larger committee tolerates, raises the
 required number by one, up to `2f + 1`
-([rules](../docs/protocol/clients.md#answers-without-a-proof)).
+([signed answers](../docs/protocol/clients.md#signed-answers) have since replaced this rule).
 
 The committee has no proof that a client could verify. A file in which more than `2f` operators are
 faulty or removed can still mislead. So can a file that one operator wrote: `docs/cli.md` had advised
