@@ -65,3 +65,9 @@ Release 0.2.0 resumed in that case, so it is a regression. It needs over a third
 Step 1 of the upgrade therefore waits until every member
 has the last switch. The schedules had upgraded at any moment, against that step, and now wait as it does. Until then former members stay
 honest, because the simulator runs the blocks of an earlier release under the present rules of catch-up.
+
+## A schedule that restores all backups during a handover
+
+Seed 20024113 restored every member's data after three had signed a handover, and before any had switched. No data held the final block, so they
+refused the document, which is the documented limit. The schedule lacked the runbook's step for that case. It now removes those records, and still
+requires the restart to succeed without a fork. Wiping disks instead, as it does after a completed switch, would have skipped the case.

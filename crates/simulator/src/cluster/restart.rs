@@ -3,8 +3,11 @@
 use std::sync::Arc;
 
 use vidalia_ledger::LedgerContext;
-use vidalia_replica::{Endorsement, RestartError, RestartFile, StoppedOperator, draft_restart};
-use vidalia_types::OperatorId;
+use vidalia_replica::{
+    Endorsement, RestartError, RestartFile, SignedBlockFile, StoppedOperator, draft_restart,
+};
+use vidalia_storage::FileSystem;
+use vidalia_types::{Epoch, OperatorId};
 
 use super::Cluster;
 use crate::{OperatorSet, Property, Violation};
@@ -81,6 +84,25 @@ impl Cluster<'_> {
             }
         }
         Ok((file, endorsements))
+    }
+
+    /// Follows the runbook if the stopped `operator` has signed the handover of `epoch`, whose final
+    /// block no data holds any more.
+    pub(crate) fn remove_lost_final_record(
+        &mut self,
+        operator: OperatorId,
+        epoch: Epoch,
+    ) -> Result<(), RestartError> {
+        let disks = &mut self.machines[usize::from(operator.0)].disks;
+        let secrets = Arc::new(disks.secrets.copy_files());
+        let block = SignedBlockFile::open(secrets, self.genesis.compute_registry_id())?.get_block();
+        if block.is_final && block.epoch == epoch {
+            tracing::warn!(%operator, "the record of a lost final block is removed");
+            disks.secrets.remove_file("signed-block.public")?;
+            disks.secrets.sync_directory()?;
+            disks.lose_witness();
+        }
+        Ok(())
     }
 
     /// Restarts the running `operators` together, with clocks that are `error_ms` ahead.

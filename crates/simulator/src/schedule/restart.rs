@@ -98,6 +98,7 @@ impl Schedule<'_> {
         tracing::warn!("all members start from backups");
         for (operator, backup) in members.iter().zip(backups) {
             self.cluster.restore_data(*operator, backup);
+            self.cluster.remove_lost_final_record(*operator, epoch)?;
         }
         Ok(())
     }

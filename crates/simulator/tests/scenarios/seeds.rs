@@ -19,7 +19,8 @@ fn continue_without_the_faulty_operators_in_the_fixed_schedules() {
     // In seed 2104233, a removed operator holds blocks that a restart declares lost.
     // In seed 2104522, a newcomer without a vote log replaces its state during the switch.
     // In seed 2108800, a request executes in a final block, which the next committee prunes.
-    for seed in (0..30).chain([2_102_994, 2_104_233, 2_104_522, 2_108_800]) {
+    // In seed 20024113, all members restore backups just after some have signed a handover.
+    for seed in (0..30).chain([2_102_994, 2_104_233, 2_104_522, 2_108_800, 20_024_113]) {
         run_schedule(seed).unwrap_or_else(|error| panic!("{error}"));
     }
 }
