@@ -61,10 +61,10 @@ impl Backoff {
         }
     }
 
-    /// Requests a reset if `member` returns after `silence_ms`: views may have failed for lack of
-    /// its vote, not for a slow network. Each member can cause that only once.
-    pub fn record_contact(&mut self, timing: &Timing, member: usize, silence_ms: u64) {
-        if silence_ms >= timing.min_absence_ms
+    /// Requests a reset if `member` returns after `absence_ms` without messages or without echoes: views
+    /// may have failed for lack of its vote, not for a slow network. Each member can cause that only once.
+    pub fn record_contact(&mut self, timing: &Timing, member: usize, absence_ms: u64) {
+        if absence_ms >= timing.min_absence_ms
             && self.failure_count > FREE_FAILURES
             && self.returned_members.insert(member)
         {

@@ -105,10 +105,12 @@ impl Latency {
     }
 
     /// Returns `Progress::echoes_ms` for a message that is sent at `now_ms`.
-    pub fn list_echoes(&self, now_ms: u64) -> Vec<Option<u16>> {
+    pub fn list_echoes(&self, context: &Context, now_ms: u64) -> Vec<Option<u16>> {
         let build_echo = |link: &Link| {
             let (sent_ms, received_ms) = link.last_progress?;
-            Some(sent_ms.wrapping_add((now_ms - received_ms) as u16))
+            let age_ms = now_ms - received_ms;
+            (age_ms <= context.timing.max_report_age_ms)
+                .then(|| sent_ms.wrapping_add(age_ms as u16))
         };
         self.links.iter().map(build_echo).collect()
     }
@@ -129,7 +131,7 @@ impl Latency {
             }
         }
         link.last_progress = Some((progress.sent_ms, now_ms));
-        let echo_ms = (context.own_member).and_then(|own| *progress.echoes_ms.get(own)?);
+        let echo_ms = (context.own_member).and_then(|own| progress.get_echo_ms(own));
         let sample_ms = echo_ms.map(|echo_ms| u64::from((now_ms as u16).wrapping_sub(echo_ms)));
         // A longer time may also show an outage, or an echo of this operator's previous process.
         if let Some(sample_ms) = sample_ms.map(|ms| ms.min(context.timing.min_absence_ms)) {

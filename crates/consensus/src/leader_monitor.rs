@@ -249,12 +249,12 @@ impl LeaderMonitor {
 
     /// Records a message of `member`. If it was replaced for silence, the network may have caused
     /// that, so its view counts as failed.
-    pub fn record_contact(&mut self, now_ms: u64, member: usize, silence_ms: u64) {
+    pub fn record_contact(&mut self, now_ms: u64, member: usize, absence_ms: u64) {
         if self.silent_leaders.remove(&member) {
             self.backoff.record_failure(&self.timing, now_ms);
         }
         self.backoff
-            .record_contact(&self.timing, member, silence_ms);
+            .record_contact(&self.timing, member, absence_ms);
     }
 
     /// Records the result of `Latency::find_majority_round_trip_ms`.

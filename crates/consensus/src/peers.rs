@@ -5,6 +5,8 @@ use crate::Progress;
 /// The latest contact with each member.
 pub(crate) struct Peers {
     last_heard_ms: Vec<u64>,
+    /// When each member last showed that it receives this operator's messages.
+    last_echo_ms: Vec<u64>,
     progress: Vec<Option<Progress>>,
 }
 
@@ -12,12 +14,18 @@ impl Peers {
     pub fn new(now_ms: u64, member_count: usize) -> Self {
         Self {
             last_heard_ms: vec![now_ms; member_count],
+            last_echo_ms: vec![now_ms; member_count],
             progress: vec![None; member_count],
         }
     }
 
     pub fn record_contact(&mut self, now_ms: u64, member: usize) {
         self.last_heard_ms[member] = now_ms;
+    }
+
+    /// Records an echo from `member`, and returns the time since its previous one.
+    pub fn record_echo(&mut self, now_ms: u64, member: usize) -> u64 {
+        now_ms.saturating_sub(std::mem::replace(&mut self.last_echo_ms[member], now_ms))
     }
 
     pub fn record_progress(&mut self, member: usize, progress: Progress) {

@@ -17,9 +17,16 @@ pub struct Progress {
     pub held_sequences: Vec<u64>,
     /// The low bits of the sender's monotonic clock.
     pub sent_ms: u16,
-    /// For each member in committee order, its latest `sent_ms` plus the time since that arrived.
+    /// For each member in committee order, its latest `sent_ms` plus the time since that arrived,
+    /// or `None` if that time exceeds `Timing::max_report_age_ms`.
     #[borsh(serialize_with = "write_echoes", deserialize_with = "read_echoes")]
     pub echoes_ms: Vec<Option<u16>>,
+}
+
+impl Progress {
+    pub(crate) fn get_echo_ms(&self, member: usize) -> Option<u16> {
+        *self.echoes_ms.get(member)?
+    }
 }
 
 /// Returns the bytes that the largest of `numbers` needs.

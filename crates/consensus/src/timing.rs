@@ -32,7 +32,7 @@ pub(crate) struct Timing {
     pub backoff_term_ms: u64,
     /// Time without a failed view after which one is forgotten.
     pub backoff_decay_ms: u64,
-    /// Silence after which a member's next message counts as its return from an outage.
+    /// Time without a member's messages, or its echoes, after which the next one counts as its return.
     pub min_absence_ms: u64,
     /// A notice of a complaint counts for this long.
     pub complaint_lifetime_ms: u64,

@@ -180,6 +180,27 @@ fn replace_faulty_leader_on_time_after_an_outage_in_which_it_left_and_returned()
 }
 
 #[test]
+fn replace_faulty_leader_on_time_after_a_one_way_partition() -> Result<(), Violation> {
+    let [observer, partitioned, faulty] = [0, 2, 3].map(OperatorId);
+    let mut scenario = Scenario::new(0, Setup::with_fixed_leaders(4));
+    (scenario.load_ms, scenario.faulty) = (0, [faulty].into());
+    for kind in [
+        FaultKind::SilentLeader(LeaderMode::Stall(StallMode::PublicOpening)),
+        FaultKind::WithheldVotes(WithholdingMode::AllPeers),
+    ] {
+        scenario.add_fault(&[faulty].into(), 0, None, kind);
+    }
+    let mut cluster = Cluster::open(&scenario)?;
+    cluster.set_filter(move |envelope| match envelope.to == partitioned {
+        true => Delivery::Drop,
+        false => Delivery::Deliver,
+    });
+    cluster.run_until(300_000, |cluster| has_long_timeout(cluster, faulty))?;
+    cluster.set_filter(|_| Delivery::Deliver);
+    cluster.run_until_checkpoint(&[observer].into(), PERIOD_MS + MAX_CHECKPOINT_LAG_MS)
+}
+
+#[test]
 fn sign_with_newcomer_that_starts_after_the_switch_while_one_member_is_down() {
     let scenario = Scenario::new(0, Setup::new(4));
     let mut cluster = Cluster::open(&scenario).unwrap();

@@ -210,6 +210,13 @@ impl Consensus {
             .latency
             .try_record_progress(&self.context, now.monotonic_ms, sender, &progress)
         {
+            // A member that received nothing could not vote, even if its own messages arrived.
+            let own_member = self.context.own_member.filter(|own| *own != sender);
+            if own_member.is_some_and(|own| progress.get_echo_ms(own).is_some()) {
+                let absence_ms = self.peers.record_echo(now.monotonic_ms, sender);
+                self.monitor
+                    .record_contact(now.monotonic_ms, sender, absence_ms);
+            }
             self.peers.record_progress(sender, progress);
         }
     }

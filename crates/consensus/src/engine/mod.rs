@@ -494,7 +494,7 @@ impl Consensus {
             is_voting: self.is_voting(),
             held_sequences,
             sent_ms: now_ms as u16,
-            echoes_ms: self.latency.list_echoes(now_ms),
+            echoes_ms: self.latency.list_echoes(&self.context, now_ms),
         }
     }
 
