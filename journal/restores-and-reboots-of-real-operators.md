@@ -47,7 +47,7 @@ A current operator's bound is now the consensus epoch that it has reached. The s
 | `4583d925` | | 5, 0 | |
 | `60ef8e0d` | 56, 3 | | 1 passed |
 | The last fix, before its rebase | 8, 0 | | |
-| `4e19d445` | 54, 1 (step 1 left out, as below) | 3, 0 | |
+| `4e19d445` | 54, 1 (step 1 left out, as below) | 3, 0; a seed that had halted with pruning recovered, but its record was not checked | |
 
 Failures that were no faults of the product:
 
