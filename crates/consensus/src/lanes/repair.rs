@@ -66,6 +66,12 @@ impl Gap {
         }
         self.honest_sequences.pop_front().unwrap_or(0)
     }
+
+    /// Returns whether a request has timed out, and none to `owner` is within its deadline.
+    fn needs_retry(&self, now_ms: u64, owner: usize) -> bool {
+        let is_expired = |request: &LaneRequest| now_ms >= request.deadline_ms;
+        self.requests.values().any(is_expired) && self.requests.get(&owner).is_none_or(is_expired)
+    }
 }
 
 /// The queries to one peer for one lane.
@@ -328,7 +334,7 @@ impl Repair {
                 sequence == plans[lane].owed_sequence || !self.gaps[lane].requests.is_empty()
             })
         };
-        let mut queries = BTreeMap::<usize, Vec<BatchQuery>>::new();
+        let mut assigned_lanes = BTreeMap::<usize, Vec<usize>>::new();
         for (peer, lane) in self.fetcher.poll_requests(now_ms, usize::MAX, is_source) {
             let source = context
                 .committee
@@ -346,12 +352,22 @@ impl Repair {
                 .or_default()
                 .requests
                 .insert(member, request);
-            queries
-                .entry(member)
-                .or_default()
-                .extend(&plans[&lane].queries);
+            assigned_lanes.entry(member).or_default().push(lane);
         }
-        queries
+        // An owner may be the only holder of its lane. That lane comes first, or large batches of
+        // other lanes could use up the owner's serving rate in every request.
+        let requests = assigned_lanes.into_iter().map(|(member, mut lanes)| {
+            if !lanes.contains(&member)
+                && find_owed_sequence(context.get_operator(member), &member).is_some()
+                && self.gaps[&member].needs_retry(now_ms, member)
+            {
+                lanes.push(member);
+            }
+            lanes.sort_by_key(|lane| *lane != member);
+            let queries = lanes.iter().flat_map(|lane| &plans[lane].queries);
+            (member, queries.copied().collect())
+        });
+        requests.collect()
     }
 
     /// Sends `peer` the batches of `queries` that this operator holds, within the rate limit.

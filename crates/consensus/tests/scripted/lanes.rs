@@ -247,3 +247,23 @@ fn fetch_nothing_from_a_banned_sender() {
         assert_eq!(!take_queries(&mut harness).is_empty(), expected_query);
     }
 }
+
+/// A peer's serving rate may cover only the first query of a request, and faulty lanes can supply
+/// large batches indefinitely.
+#[test]
+fn request_lane_of_owner_before_lanes_that_it_relays() {
+    let mut harness = Harness::start_fresh(3);
+    let mut first_lanes = Vec::new();
+    for _ in 0..600 {
+        harness.deliver_reports(&[2], [1, 1, 1, 0]);
+        harness.advance_time(100);
+        first_lanes.extend(harness.take_sent(|body| match body {
+            Body::BatchRequest(queries) => Some(queries[0].lane.0),
+            _ => None,
+        }));
+    }
+    assert!(
+        first_lanes.len() > 10 && first_lanes.iter().all(|lane| *lane == 2),
+        "expected over 10 requests that all start with lane 2, got {first_lanes:?}"
+    );
+}
