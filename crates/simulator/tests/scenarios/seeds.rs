@@ -26,6 +26,17 @@ fn continue_without_the_faulty_operators_in_the_fixed_schedules() {
 }
 
 #[test]
+#[should_panic(
+    expected = "known issue: a snapshot of an ended epoch needs a quorum of its committee"
+)]
+fn install_snapshot_of_an_ended_epoch_after_its_members_have_left() {
+    if let Err(error) = run_schedule(30_008_425) {
+        assert!(error.to_string().contains("nobody signs"), "{error}");
+        panic!("known issue: a snapshot of an ended epoch needs a quorum of its committee");
+    }
+}
+
+#[test]
 fn repeat_the_trace_of_a_schedule() {
     let traces = [100, 100, 101].map(|seed| run_schedule(seed).unwrap().trace_hash);
     assert!(
