@@ -56,7 +56,7 @@ Each member sends three short messages to every other one for each switch. A res
 - `remove_stored_exclusion_of_a_superseded_document` had passed only while a snapshot from before the restart was still offered.
 - The record of an applied final base raised the ancestry bound to a restart number that no block has, so a lagging member fetched nothing.
 
-## Open
+## An upgrade that interrupts a switch
 
 Seed 1000700419 halts. A final block of an earlier release has no handover, so fetching it needs replies from a quorum of the previous committee until the
 next one has signed. Accepting it without them would let an absent operator follow an abandoned one again.
@@ -69,5 +69,5 @@ honest, because the simulator runs the blocks of an earlier release under the pr
 ## A schedule that restores all backups during a handover
 
 Seed 20024113 restored every member's data after three had signed a handover, and before any had switched. No data held the final block, so they
-refused the document, which is the documented limit. The schedule lacked the runbook's step for that case. It now removes those records, and still
+refused the document, which is the documented limit. The schedule lacked the runbook's step for that case. It now removes the records of endorsers whose document must abandon that block, and still
 requires the restart to succeed without a fork. Wiping disks instead, as it does after a completed switch, would have skipped the case.

@@ -7,7 +7,7 @@ use vidalia_replica::{
     Endorsement, RestartError, RestartFile, SignedBlockFile, StoppedOperator, draft_restart,
 };
 use vidalia_storage::FileSystem;
-use vidalia_types::{Epoch, OperatorId};
+use vidalia_types::OperatorId;
 
 use super::Cluster;
 use crate::{OperatorSet, Property, Violation};
@@ -86,21 +86,23 @@ impl Cluster<'_> {
         Ok((file, endorsements))
     }
 
-    /// Follows the runbook if the stopped `operator` has signed the handover of `epoch`, whose final
-    /// block no data holds any more.
-    pub(crate) fn remove_lost_final_record(
+    /// Follows the runbook for each of the stopped `endorsers` that has signed the handover of a final
+    /// block which their document must abandon.
+    pub(crate) fn remove_lost_final_records(
         &mut self,
-        operator: OperatorId,
-        epoch: Epoch,
+        endorsers: &OperatorSet,
     ) -> Result<(), RestartError> {
-        let disks = &mut self.machines[usize::from(operator.0)].disks;
-        let secrets = Arc::new(disks.secrets.copy_files());
-        let block = SignedBlockFile::open(secrets, self.genesis.compute_registry_id())?.get_block();
-        if block.is_final && block.epoch == epoch {
-            tracing::warn!(%operator, "the record of a lost final block is removed");
-            disks.secrets.remove_file("signed-block.public")?;
-            disks.secrets.sync_directory()?;
-            disks.lose_witness();
+        let document = self.draft_restart(endorsers)?.document;
+        for operator in endorsers.iter().filter(|_| !document.is_base_final) {
+            let disks = &mut self.machines[usize::from(operator.0)].disks;
+            let secrets = Arc::new(disks.secrets.copy_files());
+            let block = SignedBlockFile::open(secrets, document.registry_id)?.get_block();
+            if block.is_final && block.epoch == document.epoch {
+                tracing::warn!(%operator, "the record of a lost final block is removed");
+                disks.secrets.remove_file("signed-block.public")?;
+                disks.secrets.sync_directory()?;
+                disks.lose_witness();
+            }
         }
         Ok(())
     }

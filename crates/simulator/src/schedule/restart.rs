@@ -15,9 +15,10 @@ impl Schedule<'_> {
         self.cluster.resume_load();
         for _ in 0..self.rng.random_range(1..=2) {
             let members = self.list_honest_members();
+            let mut is_all_restored = false;
             match self.rng.random_range(0..5) {
                 0 => self.sign_future_periods(&members)?,
-                1 | 2 => self.restore_all_backups(&members)?,
+                1 | 2 => is_all_restored = self.restore_all_backups(&members)?,
                 _ => self.wipe_many_disks(&members)?,
             }
             self.end_outages()?;
@@ -27,6 +28,9 @@ impl Schedule<'_> {
             let quorum = self.governance.get_committee().get_quorum();
             let endorsers =
                 OperatorSet::from_iter(members.iter().copied().sample(&mut self.rng, quorum));
+            if is_all_restored {
+                self.cluster.remove_lost_final_records(&endorsers)?;
+            }
             let (file, endorsements) = self.cluster.restart_registry(&endorsers)?;
             for operator in &members - &endorsers {
                 // Without a loss, the others need not know of the document.
@@ -83,7 +87,8 @@ impl Schedule<'_> {
     }
 
     /// A backup from before a resharing cannot be restarted, so disks are wiped instead after one.
-    fn restore_all_backups(&mut self, members: &OperatorSet) -> Result<(), Violation> {
+    /// Returns whether it has restored the backups.
+    fn restore_all_backups(&mut self, members: &OperatorSet) -> Result<bool, Violation> {
         let epoch = self.governance.get_committee().epoch;
         let backups = Vec::from_iter(
             members
@@ -93,14 +98,13 @@ impl Schedule<'_> {
         self.cut_power(members)?;
         if self.governance.get_committee().epoch != epoch {
             self.end_outages()?;
-            return self.wipe_many_disks(members);
+            return self.wipe_many_disks(members).map(|()| false);
         }
         tracing::warn!("all members start from backups");
         for (operator, backup) in members.iter().zip(backups) {
             self.cluster.restore_data(*operator, backup);
-            self.cluster.remove_lost_final_record(*operator, epoch)?;
         }
-        Ok(())
+        Ok(true)
     }
 
     fn sign_future_periods(&mut self, members: &OperatorSet) -> Result<(), Violation> {
