@@ -14,6 +14,7 @@
 mod abbreviation;
 mod backoff;
 mod bounded_list;
+mod certificate;
 mod chain;
 mod context;
 mod engine;
@@ -35,6 +36,7 @@ pub mod safety;
 mod timing;
 mod voter;
 
+pub use certificate::verify_certificate;
 pub use chain::{CommittedBlock, VotedBlock};
 pub use context::{Action, LocalOperator};
 pub use engine::{Consensus, ConsensusStatus, EpochStart};

@@ -1,11 +1,16 @@
 //! Places a snapshot in the registry's chain before it is fetched: it is no lost state, and the
 //! operator's own block is its ancestor.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
+use vidalia_consensus::verify_certificate;
 use vidalia_guard::RestartBound;
 use vidalia_ledger::Manifest;
-use vidalia_storage::{LogReader, StorageResult};
-use vidalia_types::{BlockHash, BlockRecord, Height, OperatorId, RestartId, StateRoot, encode};
+use vidalia_storage::{LogReader, StorageResult, ignore_corruption};
+use vidalia_types::{
+    BlockHash, BlockRecord, Height, OperatorId, QuorumCertificate, RestartId, StateRoot, encode,
+};
 
 use crate::{
     Item,
@@ -21,6 +26,27 @@ const SURVEY_WAIT_MS: u64 = 2_000;
 struct StateClaim {
     root: Option<StateRoot>,
     reached_id: RestartId,
+    /// The certificate of the first final block above that height.
+    handover: Option<QuorumCertificate>,
+}
+
+/// Returns the certificate of the first final block above `height`, if the log has executed it.
+fn read_handover(log: &LogReader, height: Height) -> StorageResult<Option<QuorumCertificate>> {
+    let read_block =
+        |height| ignore_corruption(log.read_block(Height(height))).map(Option::flatten);
+    let mut heights = height.0.saturating_add(1)..log.get_executed_height().0 + 1;
+    let Some((first, _)) = read_block(heights.start)? else {
+        return Ok(None);
+    };
+    while !heights.is_empty() {
+        let middle = heights.start.midpoint(heights.end);
+        match read_block(middle)? {
+            Some((block, _)) if block.epoch > first.epoch => heights.end = middle,
+            Some((block, certificate)) if block.is_final => return Ok(certificate),
+            _ => heights.start = middle + 1,
+        }
+    }
+    Ok(None)
 }
 
 /// Returns the response for `Item::StateClaim`. The log of a loaded snapshot starts above it, so
@@ -28,6 +54,7 @@ struct StateClaim {
 pub(crate) fn read_state_claim(log: &LogReader, height: Height) -> StorageResult<Option<Vec<u8>>> {
     let next = log.read_execution(Height(height.0.saturating_add(1)))?;
     let last = log.read_block(log.get_executed_height())?;
+    let handover = read_handover(log, height)?;
     Ok(last.map(|(last, _)| {
         encode(&vec![StateClaim {
             root: next.map(|next| next.digest.record.parent_state_root),
@@ -35,6 +62,7 @@ pub(crate) fn read_state_claim(log: &LogReader, height: Height) -> StorageResult
                 true => RestartId::from_epoch(last.epoch.get_next()),
                 false => last.get_restart_id(),
             },
+            handover,
         }])
     }))
 }
@@ -53,6 +81,9 @@ pub(crate) enum Placement {
 pub(crate) struct AncestryCheck {
     claims: Option<Survey<StateClaim>>,
     proofs: Option<Survey<RecordProof>>,
+    /// The members whose handover has been verified, which limits each to one signature check.
+    checked_members: BTreeSet<OperatorId>,
+    has_handover: bool,
 }
 
 impl AncestryCheck {
@@ -90,6 +121,7 @@ impl AncestryCheck {
     }
 
     /// Returns whether the snapshot is within `bound`, or an honest member's chain leads from it there.
+    /// Without a `bound`, a handover of the snapshot's consensus epoch also confirms it.
     fn poll_confirmation(
         &mut self,
         context: &mut Context,
@@ -113,11 +145,32 @@ impl AncestryCheck {
         if (responses.count_matching(|claims| claims.iter().any(is_holder))).has_honest_member() {
             return Some(true);
         }
-        bound?;
+        if bound.is_none() {
+            return self.poll_handover(context, manifest, id).then_some(true);
+        }
         // After the loss of most disks, the only copy of the data must suffice.
         let is_only_copy =
             (responses.count_matching(|claims| claims.iter().all(is_holder))).has_quorum();
         (is_only_copy || claims.is_finished(context, SURVEY_WAIT_MS)).then_some(is_only_copy)
+    }
+
+    /// Returns whether a claim has a valid handover of consensus epoch `id`. Its final block descends
+    /// from every signed block of `id`. That of a later restart number may follow a loss.
+    fn poll_handover(&mut self, context: &Context, manifest: &Manifest, id: RestartId) -> bool {
+        let (scheme, committee) = (&*context.verifier.scheme, context.committee);
+        let registry_id = &manifest.summary.registry_id;
+        let mut responses =
+            (self.claims.iter()).flat_map(|claims| claims.responses.iterate_values());
+        self.has_handover = self.has_handover
+            || responses.any(|(member, claims)| {
+                (claims.first().and_then(|claim| claim.handover)).is_some_and(|handover| {
+                    handover.data.is_handover()
+                        && handover.data.get_restart_id(committee.epoch) == id
+                        && self.checked_members.insert(member)
+                        && verify_certificate(scheme, committee, registry_id, &handover)
+                })
+            });
+        self.has_handover
     }
 
     /// Returns the snapshot's record at `height`. It is `Some(None)` if a quorum lacks the leaves,

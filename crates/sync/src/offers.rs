@@ -30,7 +30,7 @@ const OFFER_LIFETIME_MS: u64 = 10_000;
 /// Checks checkpoint signatures under the group key.
 #[derive(Clone)]
 pub(crate) struct CheckpointVerifier {
-    scheme: Arc<dyn SignatureScheme>,
+    pub(crate) scheme: Arc<dyn SignatureScheme>,
     key: VerifyingKey,
 }
 

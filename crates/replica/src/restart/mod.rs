@@ -9,7 +9,6 @@ mod record;
 mod stopped_operator;
 
 pub use draft::draft_restart;
-pub(crate) use endorsement::verify_certificate;
 pub use error::RestartError;
 pub use files::{
     BlockSummary, Endorsement, OperatorReport, RestartFile, TimeReset, UNKNOWN_HEIGHT,

@@ -3,6 +3,7 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use vidalia_ceremony::OperatorSecrets;
+use vidalia_consensus::verify_certificate;
 use vidalia_crypto::SignatureScheme;
 use vidalia_guard::{ChainGuard, select_vote_state};
 use vidalia_ledger::LedgerContext;
@@ -13,7 +14,7 @@ use vidalia_types::{
 };
 
 use super::{
-    endorsement::{combine_endorsements, sign_endorsement, verify_certificate},
+    endorsement::{combine_endorsements, sign_endorsement},
     error::{RestartError, RestartResult},
     files::{Endorsement, OperatorReport, RestartFile, UNKNOWN_HEIGHT},
     local_chain::LocalChain,

@@ -1,11 +1,11 @@
 //! Following commits that consensus has missed.
 
-use vidalia_consensus::{Body, MAX_UNEXECUTED_BLOCKS};
+use vidalia_consensus::{Body, MAX_UNEXECUTED_BLOCKS, verify_certificate};
 use vidalia_sync::catch_up;
 use vidalia_types::{ChainPosition, Committee, Height, Now, OperatorId, QuorumCertificate};
 
 use super::{Running, completion::RunningCompletion};
-use crate::{host::Host, known_committee::KnownEpoch, restart::verify_certificate};
+use crate::{host::Host, known_committee::KnownEpoch};
 
 /// An operator is behind if `f + 1` members have committed this many more blocks.
 const MAX_LIVE_LAG_BLOCKS: u64 = 20;

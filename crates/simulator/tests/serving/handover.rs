@@ -6,7 +6,7 @@ use vidalia_consensus::{Body, Proposal};
 use vidalia_governance::GovernanceOperation;
 use vidalia_replica::{Message, Restriction};
 use vidalia_simulator::{Delivery, Envelope, Property};
-use vidalia_sync::{BlockHolders, Message as SyncMessage};
+use vidalia_sync::{BlockHolders, Item, Message as SyncMessage};
 use vidalia_types::{Epoch, Height, ProtocolVersion};
 
 use crate::*;
@@ -365,11 +365,22 @@ fn start_next_epoch_within_300_ms_of_the_final_proposal() -> Result<(), Violatio
 
 /// Replaces three members while the fourth is absent. One newcomer and two removed members stop before
 /// the next committee has signed. Returns whether it signs once the absent member has returned.
-/// Otherwise it must sign once a quorum of the previous committee runs.
-fn return_after_removed_members_have_left(version: ProtocolVersion) -> Result<bool, Violation> {
-    let scenario = build_versioned_scenario(0, 4, version);
+/// Otherwise it must sign once a quorum of the previous committee runs. `filter` applies from the return.
+fn return_after_removed_members_have_left(
+    version: ProtocolVersion,
+    should_prune_history: bool,
+    filter: fn(&Envelope) -> Delivery,
+) -> Result<bool, Violation> {
+    let mut scenario = build_versioned_scenario(0, 4, version);
+    scenario.should_prune_history = should_prune_history;
     let (mut cluster, absent) = (Cluster::open(&scenario)?, OperatorId(3));
+    let height = cluster.get_frontend(absent).unwrap().get_status().height;
     cluster.stop_operator(absent);
+    if should_prune_history {
+        cluster.run_for(150_000)?;
+        let log = cluster.get_frontend(OBSERVER).unwrap().get_log();
+        assert!(log.get_first_height() > height.get_next());
+    }
     let newcomers = OperatorSet::from_iter((0..3).map(|_| cluster.create_newcomer()));
     cluster.propose_membership(&newcomers, &list_operators(0..3));
     cluster.set_filter(|envelope| match envelope.message {
@@ -386,7 +397,7 @@ fn return_after_removed_members_have_left(version: ProtocolVersion) -> Result<bo
     })?;
     cluster.run_for(1_000)?;
     stop_operators(&mut cluster, &[1, 2, 6].map(OperatorId).into());
-    cluster.set_filter(|_| Delivery::Deliver);
+    cluster.set_filter(filter);
     cluster.upgrade_operators()?;
     cluster.start_operator(absent)?;
     match cluster.run_until_checkpoint(&list_operators(3..6), 60_000) {
@@ -401,10 +412,44 @@ fn return_after_removed_members_have_left(version: ProtocolVersion) -> Result<bo
 
 #[test]
 fn fetch_handover_after_removed_members_have_left() {
-    assert!(return_after_removed_members_have_left(ProtocolVersion::V4).unwrap());
+    assert!(
+        return_after_removed_members_have_left(ProtocolVersion::V4, false, |_| Delivery::Deliver)
+            .unwrap()
+    );
+}
+
+#[test]
+fn confirm_snapshot_by_the_handover_after_removed_members_have_left() {
+    assert!(
+        return_after_removed_members_have_left(ProtocolVersion::V4, true, |_| Delivery::Deliver)
+            .unwrap()
+    );
 }
 
 #[test]
 fn fetch_final_block_of_an_earlier_release_only_from_a_quorum_of_its_committee() {
-    assert!(!return_after_removed_members_have_left(ProtocolVersion::V3).unwrap());
+    assert!(
+        !return_after_removed_members_have_left(ProtocolVersion::V3, false, |_| Delivery::Deliver)
+            .unwrap()
+    );
+}
+
+#[test]
+fn confirm_no_snapshot_by_a_handover_with_an_invalid_signature() {
+    let corrupt_signature = |envelope: &Envelope| match envelope.message.clone() {
+        Message::Sync(SyncMessage::Response {
+            item: item @ Item::StateClaim(_),
+            bytes: Some(mut bytes),
+        }) => {
+            // A claim ends with the signature of its handover.
+            *bytes.last_mut().unwrap() ^= 1;
+            let bytes = Some(bytes);
+            Delivery::Replace(Message::Sync(SyncMessage::Response { item, bytes }).into())
+        }
+        _ => Delivery::Deliver,
+    };
+    assert!(
+        !return_after_removed_members_have_left(ProtocolVersion::V4, true, corrupt_signature)
+            .unwrap()
+    );
 }
