@@ -20,19 +20,11 @@ fn continue_without_the_faulty_operators_in_the_fixed_schedules() {
     // In seed 2104522, a newcomer without a vote log replaces its state during the switch.
     // In seed 2108800, a request executes in a final block, which the next committee prunes.
     // In seed 20024113, all members restore backups just after some have signed a handover.
-    for seed in (0..30).chain([2_102_994, 2_104_233, 2_104_522, 2_108_800, 20_024_113]) {
+    // In seed 30008425, a needed member installs a snapshot of an epoch whose members have left.
+    for seed in (0..30).chain([
+        2_102_994, 2_104_233, 2_104_522, 2_108_800, 20_024_113, 30_008_425,
+    ]) {
         run_schedule(seed).unwrap_or_else(|error| panic!("{error}"));
-    }
-}
-
-#[test]
-#[should_panic(
-    expected = "known issue: a snapshot of an ended epoch needs a quorum of its committee"
-)]
-fn install_snapshot_of_an_ended_epoch_after_its_members_have_left() {
-    if let Err(error) = run_schedule(30_008_425) {
-        assert!(error.to_string().contains("nobody signs"), "{error}");
-        panic!("known issue: a snapshot of an ended epoch needs a quorum of its committee");
     }
 }
 
