@@ -94,3 +94,10 @@ I also tried on paper to hold a restarted process to 250 ms of its witness. A co
 - Tests that fork on purpose now restore the witness too, as a snapshot of the memory does.
 - With the 5 s wait gone, a restart resumed early enough that the simulator's verifier asked a Byzantine holder for an excluded period. Such proofs verify by design, so the checker skips them, for Byzantine operators only.
 - `catch_up_by_blocks_after_a_snapshot_that_is_outdated_at_its_arrival` failed in 5 of 12 seeds, and in 2 of 12 without the new time messages. A fresh snapshot counted as a current state before any peer was heard. It now needs one further block.
+
+## A schedule beyond the fault limit
+
+Seed 40018185 halted. In a committee of five, one newcomer was faulty. The other had an empty disk and had rebooted, and reached the switch
+late. Without its log and its witness it equals a member that has voted and lost both, so it abstained as a second fault. The schedule
+had not counted it. It now reboots such a newcomer only if the next committee has a fault to spare, and counts it like a wiped member.
+Empty disks without a reboot, and reboots with a disk, still occur beside `f` faulty members.

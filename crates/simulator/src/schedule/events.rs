@@ -50,12 +50,14 @@ impl Schedule<'_> {
         Ok(false)
     }
 
-    /// Makes the stop of `operator` a reboot, in one case of two.
-    fn try_reboot(&mut self, operator: OperatorId) {
-        if self.reboot_rng.random() {
+    /// Makes the stop of `operator` a reboot, in one case of two. Returns whether it has.
+    fn try_reboot(&mut self, operator: OperatorId) -> bool {
+        let is_reboot = self.reboot_rng.random();
+        if is_reboot {
             tracing::warn!(%operator, "operator reboots");
             self.cluster.get_disks(operator).lose_witness();
         }
+        is_reboot
     }
 
     pub(super) fn create_backups(&mut self) {
@@ -191,18 +193,23 @@ impl Schedule<'_> {
         };
         let has_empty_disks = self.rng.random_ratio(1, 3);
         tracing::warn!(?added, ?removed, has_empty_disks, "change is proposed");
+        let next_members = &(&members - &removed) | &added;
         for _ in &added {
             let id = self.cluster.create_newcomer();
             self.operators.insert(id);
             if has_empty_disks {
                 self.cluster.get_disks(id).wipe_data();
             }
-            self.try_reboot(id);
+            // Without its log and its witness, a newcomer cannot show that it has never voted.
+            let may_reboot = !has_empty_disks || self.count_spare_faults(&next_members) > Some(0);
+            if may_reboot && self.try_reboot(id) && has_empty_disks {
+                self.wiped.insert(id);
+            }
             let settings = self.cluster.get_settings(id);
             settings.pinned_group_key = self.governance.get_group_key();
             settings.extra_peers = self.governance.get_peers();
         }
         self.cluster.propose_membership(&added, &removed);
-        self.next_members = Some(&(&members - &removed) | &added);
+        self.next_members = Some(next_members);
     }
 }
