@@ -29,6 +29,15 @@ fn continue_without_the_faulty_operators_in_the_fixed_schedules() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: omitted messages delay a write by over 5 s")]
+fn acknowledge_on_time_while_faulty_members_omit_most_messages() {
+    if let Err(error) = run_scenario(&Scenario::generate(50_015_352, None)) {
+        assert!(error.to_string().contains("after 5000 ms"), "{error}");
+        panic!("known issue: omitted messages delay a write by over 5 s");
+    }
+}
+
+#[test]
 fn repeat_the_trace_of_a_schedule() {
     let traces = [100, 100, 101].map(|seed| run_schedule(seed).unwrap().trace_hash);
     assert!(
