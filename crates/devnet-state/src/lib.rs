@@ -94,7 +94,7 @@ impl GenesisRecords for TestStateGenerator<'_> {
         let receipt_capacity = get_receipt_capacity(&self.parameters);
         let account_capacity = get_account_capacity(&self.parameters);
         let mut quantities = [0; COMMODITIES.len()];
-        for index in 0..receipt_count {
+        for index in (0..receipt_count).filter(|id| self.test_state.is_active(ReceiptId(*id))) {
             quantities[get_commodity_index(index)] += 1_000 * get_quantity_kg(index);
         }
         let totals = (0..)
@@ -136,7 +136,10 @@ impl GenesisRecords for TestStateGenerator<'_> {
             site: SiteId(0),
             commodity: CommodityId(get_commodity_index(id.0) as u16),
             unit: Unit::Gram,
-            status: ReceiptStatus::Active,
+            status: match self.test_state.is_active(id) {
+                true => ReceiptStatus::Active,
+                false => ReceiptStatus::Cancelled,
+            },
         }
     }
 

@@ -30,6 +30,9 @@ pub struct ClusterPlan {
     /// Number of receipts at genesis; receipt i is held by account i mod A [default: 10000]
     #[arg(long, value_name = "R")]
     pub receipts: Option<u64>,
+    /// Keep this many receipts active, nine tenths of them the newest; cancel the others [default: all]
+    #[arg(long, value_name = "N")]
+    pub active_receipts: Option<u64>,
     /// Number of accounts at genesis [default: 1000]
     #[arg(long, value_name = "A")]
     pub accounts: Option<u32>,
@@ -79,16 +82,20 @@ impl ClusterPlan {
             account_count: self.accounts.unwrap_or(1_000),
             terms_bytes: self.terms_bytes.unwrap_or(470),
             has_incompressible_terms: self.incompressible_terms,
+            active_receipt_count: self.active_receipts,
         }
     }
 
     /// Returns parameters under which this machine, which runs every operator, is not overloaded.
     pub(super) fn build_parameters(&self) -> Result<Parameters> {
         let machine_rate = REQUESTS_PER_CORE_SECOND * get_machine_cpu_count() as u64;
+        let receipt_count = self.build_test_state().receipt_count;
         let parameters = Parameters {
             max_requests_per_second: MAX_REQUESTS_PER_SECOND
                 .min(machine_rate / u64::from(self.get_operator_count())),
             switch_deadline_ms: SWITCH_DEADLINE_MS,
+            receipt_capacity: (Parameters::default().receipt_capacity)
+                .max(receipt_count.saturating_add(receipt_count / 4)),
             ..Parameters::default()
         };
         Ok(parameters.apply_overrides(&self.parameters)?)
@@ -109,6 +116,11 @@ impl ClusterPlan {
                 genesis.operators.len() as u64,
             ),
             ("--receipts", self.receipts, state.receipt_count),
+            (
+                "--active-receipts",
+                self.active_receipts,
+                state.active_receipt_count.unwrap_or(state.receipt_count),
+            ),
             (
                 "--accounts",
                 self.accounts.map(u64::from),

@@ -92,6 +92,9 @@ fn check_test_state(state: &TestState, parameters: &Parameters) -> Result<(), Pa
         0,
         parameters.receipt_capacity,
     )?;
+    if let Some(count) = state.active_receipt_count {
+        check_range("active_receipt_count", count, 10, state.receipt_count)?;
+    }
     check_range(
         "account_count",
         state.account_count.into(),

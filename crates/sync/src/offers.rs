@@ -341,6 +341,7 @@ mod tests {
                 account_count: 1,
                 terms_bytes: 1,
                 has_incompressible_terms: false,
+                active_receipt_count: None,
             }),
             ..genesis.clone()
         };

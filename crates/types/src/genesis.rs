@@ -1,10 +1,13 @@
 //! The public founding document of a registry.
 
+use std::io::{self, Read};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    OperatorIdentity, Parameters, ProtocolVersion, PublicKey, RegistryId, Rules, hash_value,
+    OperatorIdentity, Parameters, ProtocolVersion, PublicKey, ReceiptId, RegistryId, Rules,
+    hash_value,
 };
 
 /// The limits within which a site issues receipts and opens accounts.
@@ -45,10 +48,36 @@ pub struct TestState {
     pub account_count: u32,
     pub terms_bytes: u32,
     pub has_incompressible_terms: bool,
+    /// If set, only about this many receipts are active, and the others are cancelled.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(skip)]
+    pub active_receipt_count: Option<u64>,
+}
+
+impl TestState {
+    /// Returns the first of the newest receipts, which are all active: nine tenths of
+    /// `active_receipt_count`.
+    pub fn get_first_recent_id(&self) -> u64 {
+        self.active_receipt_count.map_or(0, |count| {
+            self.receipt_count.saturating_sub(count - count / 10)
+        })
+    }
+
+    /// Returns the distance between the active receipts before `get_first_recent_id`, of which the
+    /// first has id 0.
+    pub fn get_old_stride(&self) -> u64 {
+        let old_count = self.active_receipt_count.map_or(0, |count| count / 10);
+        (self.get_first_recent_id() / old_count.max(1)).max(1)
+    }
+
+    /// Returns whether the generated receipt `id` is active at height 0.
+    pub fn is_active(&self, id: ReceiptId) -> bool {
+        id.0 >= self.get_first_recent_id() || id.0.is_multiple_of(self.get_old_stride())
+    }
 }
 
 /// The founding document. Its hash is the registry id.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
     /// The protocol version at which the registry starts.
@@ -60,6 +89,52 @@ pub struct Genesis {
     /// Empty if `test_state` is set.
     pub sites: Vec<SiteDefinition>,
     pub test_state: Option<TestState>,
+}
+
+/// Precedes an encoded `TestState::active_receipt_count`. No list of sites has this length.
+const ACTIVE_COUNT_MARKER: u32 = u32::MAX;
+
+/// The fields in order. `active_receipt_count` precedes `sites` if it is set, because title proofs
+/// rely on the encoding from `sites` on.
+impl BorshSerialize for Genesis {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let head = (
+            self.format_version,
+            &self.name,
+            &self.parameters,
+            &self.operators,
+        );
+        BorshSerialize::serialize(&head, writer)?;
+        if let Some(count) = self.test_state.and_then(|state| state.active_receipt_count) {
+            BorshSerialize::serialize(&(ACTIVE_COUNT_MARKER, count), writer)?;
+        }
+        BorshSerialize::serialize(&(&self.sites, &self.test_state), writer)
+    }
+}
+
+impl BorshDeserialize for Genesis {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (format_version, name, parameters, operators, length) =
+            <(_, _, _, _, u32)>::deserialize_reader(reader)?;
+        let (sites, test_state) = if length == ACTIVE_COUNT_MARKER {
+            let (count, sites, state) = <(_, _, Option<TestState>)>::deserialize_reader(reader)?;
+            let state = TestState {
+                active_receipt_count: Some(count),
+                ..state.ok_or(io::ErrorKind::InvalidData)?
+            };
+            (sites, Some(state))
+        } else {
+            <(_, _)>::deserialize_reader(&mut length.to_le_bytes().chain(reader))?
+        };
+        Ok(Self {
+            format_version,
+            name,
+            parameters,
+            operators,
+            sites,
+            test_state,
+        })
+    }
 }
 
 impl Genesis {

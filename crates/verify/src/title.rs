@@ -58,6 +58,11 @@ impl TestGenesis {
         let (test_state, bytes) = (genesis.test_state?, encode(genesis));
         let prefix = bytes.strip_suffix(&*encode(&(TEST_STATE_MARKER, test_state)))?;
         let prefix = ByteString(prefix.to_vec());
+        // `prefix` has that count.
+        let test_state = TestState {
+            active_receipt_count: None,
+            ..test_state
+        };
         Some(Self { prefix, test_state })
     }
 

@@ -78,6 +78,7 @@ fn name_each_defect_of_settings_and_sites() {
         account_count: 0,
         terms_bytes: 1,
         has_incompressible_terms: false,
+        active_receipt_count: None,
     };
     assert_refusals(&[
         (|genesis| genesis.format_version = 0, "format_version"),

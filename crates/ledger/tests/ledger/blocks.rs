@@ -19,6 +19,7 @@ pub fn build_test_genesis(receipt_count: u64, account_count: u32, terms_bytes: u
         account_count,
         terms_bytes,
         has_incompressible_terms: false,
+        active_receipt_count: None,
     };
     Genesis {
         test_state: Some(test_state),

@@ -68,6 +68,28 @@ fn assign_test_receipts_to_accounts_in_turn_across_segments() {
 }
 
 #[test]
+fn keep_the_newest_and_evenly_spaced_older_receipts_active() {
+    let plain = build_test_genesis(1_000, 8, 0);
+    let mut genesis = plain.clone();
+    genesis.test_state.as_mut().unwrap().active_receipt_count = Some(100);
+    assert_ne!(genesis.compute_registry_id(), plain.compute_registry_id());
+    assert_eq!(decode::<Genesis>(&encode(&genesis)).unwrap(), genesis);
+    let harness = Harness::from_genesis(genesis);
+    let active = Vec::from_iter(
+        (0..1_000)
+            .map(|id| harness.get_receipt(id))
+            .filter(|receipt| receipt.status == ReceiptStatus::Active),
+    );
+    let ids = active.iter().map(|receipt| receipt.id.0);
+    assert!(ids.eq((0..910).step_by(91).chain(910..1_000)));
+    let totals = harness.reader.get_site(SiteId(0)).unwrap().totals;
+    assert_eq!(
+        totals.iter().map(|total| total.quantity).sum::<u64>(),
+        active.iter().map(|receipt| receipt.quantity).sum::<u64>()
+    );
+}
+
+#[test]
 fn generate_json_terms_of_the_requested_length() {
     for terms_bytes in (0..50).chain((50..=4_096).step_by(289)) {
         let text = read_first_terms(build_test_genesis(1, 1, terms_bytes));

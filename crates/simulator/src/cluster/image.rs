@@ -23,6 +23,7 @@ pub(crate) const TEST_STATE: TestState = TestState {
     account_count: 6,
     terms_bytes: 64,
     has_incompressible_terms: false,
+    active_receipt_count: None,
 };
 
 /// Enough receipts that no two pending transfers name the same one.

@@ -79,6 +79,7 @@ static GENESIS_DISK: LazyLock<Disk> = LazyLock::new(|| {
         account_count: 4,
         terms_bytes: 16,
         has_incompressible_terms: true,
+        active_receipt_count: None,
     });
     let disk = Disk::new(Arc::new(genesis), MemoryFileSystem::new());
     write_test_state(&disk.context, |_, _| {}).unwrap();

@@ -124,6 +124,7 @@ impl<'a> History<'a> {
                 account_count: 8,
                 terms_bytes: 0,
                 has_incompressible_terms: false,
+                active_receipt_count: None,
             }),
         };
         let (registry_id, mut requests) = (genesis.compute_registry_id(), Vec::new());

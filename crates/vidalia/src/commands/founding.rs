@@ -80,6 +80,9 @@ pub struct GenesisArguments {
     /// Found a test registry with this many generated receipts, whose account keys are public
     #[arg(long, value_name = "R")]
     test_receipts: Option<u64>,
+    /// Keep this many generated receipts active, nine tenths of them the newest; cancel the others
+    #[arg(long, value_name = "N", requires = "test_receipts")]
+    test_active_receipts: Option<u64>,
     /// Number of generated accounts
     #[arg(
         long,
@@ -177,6 +180,7 @@ pub fn write_genesis(arguments: GenesisArguments, output: Output) -> CommandResu
         account_count: arguments.test_accounts,
         terms_bytes: arguments.terms_bytes,
         has_incompressible_terms: arguments.incompressible_terms,
+        active_receipt_count: arguments.test_active_receipts,
     });
     let genesis = build_genesis(arguments.name, parameters, operators, sites, test_state)?;
     write_checked_json(&arguments.output, &genesis, &|path| {
