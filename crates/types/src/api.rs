@@ -26,8 +26,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Acknowledgment, BlockDigest, BlsPublicKey, ByteString, FileVersion, Height, OperatorId, Period,
-    Receipt, ReceiptId, ReceiptProof, RegistryId, RequestId, StateRoot, TestState,
+    Acknowledgment, BlockDigest, BlsPublicKey, ByteString, FileVersion, Height, Nonce, OperatorId,
+    Period, Receipt, ReceiptId, ReceiptProof, RegistryId, RequestId, StateRoot, TestState,
 };
 
 /// Content type that selects Borsh instead of JSON for the body and the successful response of
@@ -42,7 +42,7 @@ pub const MAX_SUBMITTED_REQUESTS: usize = 1_024;
 pub const MAX_READ_RECEIPTS: usize = 65_536;
 /// Most receipts in one `POST /v1/proofs`.
 pub const MAX_PROOF_RECEIPTS: usize = 256;
-/// Default `wait_ms` of a submission. Every other route defaults to 0.
+/// Default `wait_ms` of a submission and of a block proof. Every other route defaults to 0.
 pub const DEFAULT_SUBMIT_WAIT_MS: u64 = 5_000;
 /// A larger `wait_ms` is reduced to this value.
 pub const MAX_WAIT_MS: u64 = 30_000;
@@ -192,6 +192,17 @@ pub struct ProofQuery {
     /// Raises `min_period` so that the proof includes every request that was acknowledged this long
     /// before the call arrived, by the operator's clock.
     pub max_age_ms: Option<u64>,
+    pub wait_ms: Option<u64>,
+}
+
+/// Selects the block of a block proof. The operator waits up to `wait_ms`, by default 5000, for it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
+pub struct BlockProofQuery {
+    /// Least height of the newest block with results.
+    pub min_height: Option<Height>,
+    /// Random bytes, on which a new block will depend; excludes `min_height`.
+    pub nonce: Option<Nonce>,
     pub wait_ms: Option<u64>,
 }
 

@@ -88,6 +88,8 @@ define_byte_arrays! {
     RegistryId[32];
     /// The hash of a request without its signature.
     RequestId[32];
+    /// Random bytes of a reader, on which the block of its proof depends.
+    Nonce[32];
     /// The hash of a `StateSummary`.
     StateRoot[32];
     /// The hash of a `Block`.

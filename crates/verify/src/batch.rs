@@ -152,27 +152,45 @@ fn check_leaves<T: BorshSerialize>(
     .ok_or(VerifyError::InvalidPath { tree, index })
 }
 
+pub(crate) fn iterate_holdings(pages: &[ProofPage]) -> impl Iterator<Item = Holding<'_>> {
+    (pages.iter())
+        .flat_map(|page| (page.receipts.iter()).filter_map(|receipt| page.find_holding(receipt)))
+}
+
+fn iterate_receipts(pages: &[ProofPage]) -> impl Iterator<Item = &Receipt> {
+    pages.iter().flat_map(|page| &page.receipts)
+}
+
+/// Checks that the receipts of `pages` are distinct and, with their terms and sites, in `state`.
+pub(crate) fn check_pages(pages: &[ProofPage], state: &StateSummary) -> Result<(), VerifyError> {
+    if !iterate_receipts(pages).is_sorted_by(|left, right| left.id < right.id) {
+        let message = "expected receipts by strictly ascending id";
+        return Err(VerifyError::Malformed(message.to_owned()));
+    }
+    (pages.iter()).try_for_each(|page| page.check_inclusion(state))
+}
+
+pub(crate) fn check_receipt_set(
+    pages: &[ProofPage],
+    expected: &BTreeSet<ReceiptId>,
+) -> Result<(), VerifyError> {
+    let actual = BTreeSet::from_iter(iterate_receipts(pages).map(|receipt| receipt.id));
+    (expected.symmetric_difference(&actual).next())
+        .map_or(Ok(()), |id| Err(VerifyError::WrongReceiptSet(*id)))
+}
+
 impl BatchProof {
     /// Iterates over the receipts of a verified proof, by ascending id.
     pub fn iterate_holdings(&self) -> impl Iterator<Item = Holding<'_>> {
-        (self.pages.iter()).flat_map(|page| {
-            page.receipts
-                .iter()
-                .filter_map(|receipt| page.find_holding(receipt))
-        })
+        iterate_holdings(&self.pages)
     }
 
-    /// Checks that the receipts are distinct and, with their terms and sites, in `state`.
     pub(crate) fn check_pages(&self) -> Result<(), VerifyError> {
-        if !(self.iterate_receipts()).is_sorted_by(|left, right| left.id < right.id) {
-            let message = "expected receipts by strictly ascending id";
-            return Err(VerifyError::Malformed(message.to_owned()));
-        }
-        (self.pages.iter()).try_for_each(|page| page.check_inclusion(&self.state))
+        check_pages(&self.pages, &self.state)
     }
 
     pub(crate) fn iterate_receipts(&self) -> impl Iterator<Item = &Receipt> {
-        self.pages.iter().flat_map(|page| &page.receipts)
+        iterate_receipts(&self.pages)
     }
 }
 
@@ -186,12 +204,7 @@ impl Verifier {
     ) -> Result<(), VerifyError> {
         proof.check_pages()?;
         self.check_batch_state(proof, freshness)?;
-        let expected = BTreeSet::from_iter(ids);
-        let actual = BTreeSet::from_iter(proof.iterate_receipts().map(|receipt| &receipt.id));
-        if let Some(&&receipt) = expected.symmetric_difference(&actual).next() {
-            return Err(VerifyError::WrongReceiptSet(receipt));
-        }
-        Ok(())
+        check_receipt_set(&proof.pages, &ids.iter().copied().collect())
     }
 
     /// Like [`Verifier::verify_batch_proof`], and applies [`Holding::check_collateral`] to each.

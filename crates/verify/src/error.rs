@@ -1,11 +1,11 @@
 //! The reasons for which verification fails.
 
 use vidalia_types::{
-    AccountId, Period, PublicKey, ReceiptId, ReceiptStatus, RequestId, SiteId, StateRoot,
-    limits::FORMAT_VERSION,
+    AccountId, Height, Period, PublicKey, ReceiptId, ReceiptStatus, RequestId, SiteId, StateRoot,
+    limits::{FORMAT_VERSION, MAX_CLOCK_LEAD_MS},
 };
 
-use crate::{MAX_CHECKPOINT_AGE_MS, MAX_CLOCK_SKEW_MS};
+use crate::{MAX_BLOCK_AGE_MS, MAX_CHECKPOINT_AGE_MS, MAX_CLOCK_SKEW_MS};
 
 /// A key, checkpoint, proof or acknowledgment that must not be relied on.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -18,7 +18,7 @@ pub enum VerifyError {
     InvalidSignature,
     #[error("expected format_version {FORMAT_VERSION}, got {actual}")]
     FormatVersion { actual: u8 },
-    #[error("expected the state to hash to the checkpoint root {expected}, got {actual}")]
+    #[error("expected the state to hash to the signed root {expected}, got {actual}")]
     StateRoot {
         expected: StateRoot,
         actual: StateRoot,
@@ -77,6 +77,32 @@ pub enum VerifyError {
          this device's clock is at least {lead_ms} ms behind the signers' clocks"
     )]
     FutureCheckpoint { period: Period, lead_ms: u64 },
+    #[error("the proof does not answer the caller's nonce")]
+    WrongNonce,
+    #[error("expected the block at height {expected}, got {actual}")]
+    WrongHeight { expected: Height, actual: Height },
+    #[error(
+        "expected a block from height {min_height} and timestamp_ms {min_timestamp_ms} on, got \
+         height {height} and timestamp_ms {timestamp_ms}"
+    )]
+    EarlyBlock {
+        height: Height,
+        timestamp_ms: u64,
+        min_height: Height,
+        min_timestamp_ms: u64,
+    },
+    #[error(
+        "stale block: height {height} is {age_ms} ms old by this device's clock, \
+         limit {MAX_BLOCK_AGE_MS} ms"
+    )]
+    StaleBlock { height: Height, age_ms: u64 },
+    #[error(
+        "future block: height {height} is dated {lead_ms} ms ahead of this device's clock, \
+         limit {MAX_CLOCK_LEAD_MS} ms"
+    )]
+    FutureBlock { height: Height, lead_ms: u64 },
+    #[error("receipt {0} does not exist in the proved state")]
+    UnknownReceipt(ReceiptId),
     #[error("incomplete proof: {0}")]
     Incomplete(String),
     #[error("expected the portfolio of account {expected}, got that of {actual}")]
@@ -127,6 +153,11 @@ impl VerifyError {
             Self::WrongPeriod { .. } => "wrong_period",
             Self::StaleCheckpoint { .. } => "stale_checkpoint",
             Self::FutureCheckpoint { .. } => "future_checkpoint",
+            Self::WrongNonce => "wrong_nonce",
+            Self::WrongHeight { .. } | Self::EarlyBlock { .. } => "wrong_height",
+            Self::StaleBlock { .. } => "stale_block",
+            Self::FutureBlock { .. } => "future_block",
+            Self::UnknownReceipt(_) => "unknown_receipt",
             Self::Incomplete(_) => "incomplete",
             Self::WrongAccount { .. } | Self::ForeignReceipt { .. } => "wrong_account",
             Self::SiteInactive(_) => "site_inactive",

@@ -10,6 +10,7 @@
 )]
 
 mod batch;
+mod block_proof;
 mod changes;
 mod error;
 mod expectation;
@@ -18,6 +19,7 @@ mod json;
 mod leaf_proof;
 mod limits;
 mod merkle;
+mod nonce;
 mod portfolio;
 mod request;
 mod statement;
@@ -26,6 +28,7 @@ mod tracker;
 mod verifier;
 
 pub use batch::*;
+pub use block_proof::*;
 pub use changes::*;
 pub use error::*;
 pub use expectation::*;
@@ -34,6 +37,7 @@ pub use json::*;
 pub use leaf_proof::*;
 pub use limits::*;
 pub use merkle::*;
+pub use nonce::*;
 pub use portfolio::*;
 pub use request::*;
 pub use title::*;

@@ -2,8 +2,8 @@
 
 use vidalia_types::{
     ACKNOWLEDGMENT_DST, Acknowledgment, BlockDigest, BlsSignature, CHECKPOINT_DST, Checkpoint,
-    Hash, ReceiptProof, RequestId, StateSummary, TreeHead, build_checkpoint_message, encode,
-    hash_leaf, limits::FORMAT_VERSION,
+    Hash, ReceiptProof, RequestId, StateRoot, StateSummary, TreeHead, build_checkpoint_message,
+    encode, hash_leaf, limits::FORMAT_VERSION,
 };
 
 use crate::{Expectation, VerifyError, verify_inclusion};
@@ -113,9 +113,18 @@ pub(crate) fn check_state(
     checkpoint: &Checkpoint,
     state: &StateSummary,
 ) -> Result<(), VerifyError> {
+    check_state_root(format_version, checkpoint.root, state)
+}
+
+/// Checks the format versions of a proof, and that `state` has the root `expected`.
+pub(crate) fn check_state_root(
+    format_version: u8,
+    expected: StateRoot,
+    state: &StateSummary,
+) -> Result<(), VerifyError> {
     check_format_version(format_version)?;
     check_format_version(state.format_version)?;
-    let (expected, actual) = (checkpoint.root, state.compute_root());
+    let actual = state.compute_root();
     (expected == actual)
         .then_some(())
         .ok_or(VerifyError::StateRoot { expected, actual })

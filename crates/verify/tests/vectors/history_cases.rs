@@ -17,7 +17,7 @@ const MONTH_MS: u64 = 31 * 86_400_000;
 const PART_REQUESTS: [usize; 6] = [0, 4, 5, 6, 8, 9];
 const BANK_PAGES: [&[usize]; 2] = [&[0, 3], &[4, 5]];
 
-fn replace_document<'a>(
+pub fn replace_document<'a>(
     suite: &'a mut Suite,
     (document, name): (&'static str, &str),
     value: &impl serde::Serialize,

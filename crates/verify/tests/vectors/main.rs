@@ -2,6 +2,7 @@
 //!
 //! `UPDATE_VECTORS=1 cargo test -p vidalia-verify --test vectors` rewrites the committed files.
 
+mod block_proofs;
 mod cases;
 mod committee;
 #[path = "../common/mod.rs"]
@@ -18,7 +19,7 @@ mod suite;
 
 use std::{env, fs};
 
-use vidalia_types::{AccountId, ReceiptId, RequestId, SiteId};
+use vidalia_types::{AccountId, RequestId, SiteId};
 use vidalia_verify::*;
 
 use crate::suite::{Case, Kind, Suite};
@@ -62,6 +63,13 @@ fn generate_history_suite() -> Suite {
     suite
 }
 
+fn generate_block_suite() -> Suite {
+    let registry = common::Registry::new(1);
+    let mut suite = Suite::new(registry.key.get_encoding(), common::PERIOD.get_end_ms());
+    block_proofs::add_block_proofs(&mut suite, &registry);
+    suite
+}
+
 fn run_case(suite: &Suite, case: &Case) -> Result<(), VerifyError> {
     let document = &suite.documents[case.document];
     let text = case.edit_text(&document.text);
@@ -93,18 +101,13 @@ fn run_case(suite: &Suite, case: &Case) -> Result<(), VerifyError> {
         }
         Kind::BatchProof => {
             let proof = parse_large_document(text.as_bytes())?;
-            let ids = Vec::from_iter(
-                arguments
-                    .receipts
-                    .unwrap()
-                    .iter()
-                    .map(|id| ReceiptId(*id as u64)),
-            );
+            let ids = arguments.list_receipts();
             match arguments.pledgee {
                 Some(pledgee) => verifier.verify_collateral(&proof, &ids, pledgee, freshness),
                 None => verifier.verify_batch_proof(&proof, &ids, freshness),
             }
         }
+        Kind::BlockProof => block_proofs::verify_text(&verifier, &text, arguments, now_ms),
         Kind::PortfolioProof => verifier.verify_portfolio_proof(
             &parse_large_document(text.as_bytes())?,
             AccountId(arguments.id.unwrap()),
@@ -141,6 +144,7 @@ fn match_committed_vectors() {
     for (name, text) in [
         ("vectors.json", generate_suite().format_json()),
         ("history.json", generate_history_suite().format_json()),
+        ("blocks.json", generate_block_suite().format_json()),
         (
             "committee.json",
             format!("{:#}\n", committee::build_committee_vectors()),
@@ -160,7 +164,11 @@ fn match_committed_vectors() {
 
 #[test]
 fn return_expected_result_of_each_case() {
-    for suite in [generate_suite(), generate_history_suite()] {
+    for suite in [
+        generate_suite(),
+        generate_history_suite(),
+        generate_block_suite(),
+    ] {
         for case in &suite.cases {
             let actual = match run_case(&suite, case) {
                 Ok(()) => "valid",

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use serde_json::{Value, json};
-use vidalia_types::{AccountId, BlsPublicKey, Period, ReceiptId, RequestId};
+use vidalia_types::{AccountId, BlsPublicKey, Height, Nonce, Period, ReceiptId, RequestId};
 
 #[derive(Clone, Copy, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -18,6 +18,7 @@ pub enum Kind {
     TitleProof,
     BatchProof,
     PortfolioProof,
+    BlockProof,
 }
 
 macro_rules! define_arguments {
@@ -48,6 +49,17 @@ define_arguments! {
     id: u32,
     at_ms: u64,
     receipts: &'static [usize],
+    nonce: Nonce,
+    height: Height,
+    min_height: Height,
+    min_timestamp_ms: u64,
+}
+
+impl Arguments {
+    pub fn list_receipts(&self) -> Vec<ReceiptId> {
+        let ids = self.receipts.unwrap().iter();
+        ids.map(|id| ReceiptId(*id as u64)).collect()
+    }
 }
 
 #[derive(Serialize)]
