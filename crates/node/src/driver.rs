@@ -26,6 +26,7 @@ use crate::{
     clock::{Clock, CoreClock},
     http::CheckpointFeed,
     jobs::{JobPools, create_duration_histogram},
+    stage_trace::StageTrace,
     transport::{MailSender, Mailbox, Peer, PeerMessage, PeerTable, Transport},
 };
 
@@ -64,6 +65,7 @@ pub struct Driver<C> {
     inputs: Mailbox<Input>,
     jobs: JobPools<Completion>,
     turn_durations: Histogram,
+    stage_trace: Option<StageTrace>,
 }
 
 impl<C: Core> Driver<C> {
@@ -72,6 +74,7 @@ impl<C: Core> Driver<C> {
         clock: Clock,
         transport: Transport<Message>,
         cpu_count: usize,
+        stage_trace: Option<StageTrace>,
         metrics: &mut Registry,
     ) -> std::io::Result<Self> {
         let (sender, inputs) = transport.get_notifier().create_mailbox(MAX_QUEUED_INPUTS);
@@ -99,6 +102,7 @@ impl<C: Core> Driver<C> {
             inputs,
             jobs,
             turn_durations,
+            stage_trace,
         })
     }
 
@@ -116,6 +120,9 @@ impl<C: Core> Driver<C> {
                 .drain(..)
                 .map(|(from, message)| Input::Message { from, message });
             for input in self.inputs.drain_items().chain(message_inputs) {
+                if let Some(trace) = &mut self.stage_trace {
+                    trace.record_input(now.monotonic_ms, &input);
+                }
                 self.core.handle_input(now, input)?;
             }
             self.perform_actions()?;
@@ -132,9 +139,15 @@ impl<C: Core> Driver<C> {
     }
 
     fn perform_actions(&mut self) -> Result<(), FatalError> {
-        for action in self.core.poll_actions(self.handle.clock.system.get_now())? {
+        let now = self.handle.clock.system.get_now();
+        for action in self.core.poll_actions(now)? {
             match action {
-                Action::Send { to, message } => self.transport.queue_message(to, message),
+                Action::Send { to, message } => {
+                    if let Some(trace) = &mut self.stage_trace {
+                        trace.record_output(now.monotonic_ms, to, &message);
+                    }
+                    self.transport.queue_message(to, message)
+                }
                 Action::Run(job) => self.jobs.submit_job(job),
                 Action::SetPeers(peers) => self.transport.set_peers(build_peer_table(peers)),
                 Action::Throttle { peer, duration_ms } => self

@@ -72,12 +72,11 @@ impl<T: 'static> JobPools<T> {
         let run_job = move |job: Job<T>, submitted_at: Instant| {
             let (labels, started_at) = ([("job", job.name)], Instant::now());
             handle_result(job.run());
-            durations
-                .get_or_create(&labels)
-                .observe(started_at.elapsed().as_secs_f64());
-            waits
-                .get_or_create(&labels)
-                .observe((started_at - submitted_at).as_secs_f64());
+            let (wait, duration) = (started_at - submitted_at, started_at.elapsed());
+            (durations.get_or_create(&labels)).observe(duration.as_secs_f64());
+            waits.get_or_create(&labels).observe(wait.as_secs_f64());
+            let (wait_us, duration_us) = (wait.as_micros(), duration.as_micros());
+            tracing::trace!(target: "stage", name = %labels[0].1, wait_us, duration_us, "job");
         };
         let mut pools = Self { queues: Vec::new() };
         for (queue, name, thread_count) in [

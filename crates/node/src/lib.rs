@@ -39,6 +39,7 @@ mod metrics;
 pub mod mirror_metrics;
 mod node;
 pub mod preflight;
+mod stage_trace;
 pub mod transport;
 mod upgrade;
 pub mod witness_file;

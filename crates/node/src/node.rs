@@ -44,6 +44,7 @@ use crate::{
     metered_scheme::MeteredScheme,
     metrics::NodeCollector,
     preflight::{PreflightError, check_stored_data, open_archive},
+    stage_trace::StageTrace,
     transport::{Transport, TransportSettings, TransportStatistics},
     upgrade,
     witness_file::WitnessFile,
@@ -75,20 +76,10 @@ pub fn run_node<C: Core>(
     let clock_signal = signal(SignalKind::user_defined2())?;
     let api_listener = bind_listener(config.api.listen_address)?;
     let admin_listener = bind_listener(config.admin.listen_address)?;
-    let settings = TransportSettings {
-        registry_id: genesis.compute_registry_id(),
-        operator: config.operator,
-        identity_seed: &secrets.identity_key.get_seed(),
-        coalescing_interval: Duration::from_millis(config.peers.coalescing_interval_ms),
-        bulk_thread_count: config.get_cpu_count().div_ceil(8),
-    };
-    let transport = Transport::start(
-        &settings,
-        bind_listener(config.peers.listen_address)?,
-        runtime.handle(),
-    )?;
+    let registry_id = genesis.compute_registry_id();
+    let transport = start_transport(config, registry_id, &secrets, runtime.handle())?;
     let statistics = transport.get_statistics().clone();
-    tracing::info!(operator = %config.operator, registry_id = %settings.registry_id, api = %config.api.listen_address, "starting");
+    tracing::info!(operator = %config.operator, %registry_id, api = %config.api.listen_address, "starting");
 
     let (clock, mut metrics) = (Clock::start(), Registry::with_prefix("vidalia"));
     let core = open_core(
@@ -102,12 +93,20 @@ pub fn run_node<C: Core>(
         )?,
         clock.get_now(),
     )?;
-    let mut driver = Driver::new(core, clock, transport, config.get_cpu_count(), &mut metrics)?;
+    let trace = StageTrace::create_if_enabled(config.operator, registry_id);
+    let mut driver = Driver::new(
+        core,
+        clock,
+        transport,
+        config.get_cpu_count(),
+        trace,
+        &mut metrics,
+    )?;
     let handle = driver.get_handle().clone();
     remove_obsolete_files(&directories);
     runtime.spawn(forward_clock_commands(clock_signal, handle.clone()));
     let admin_router = build_admin_router(
-        genesis.compute_registry_id(),
+        registry_id,
         start_monitors(&handle, statistics, &directories, archive)?,
         metrics,
     );
@@ -137,6 +136,26 @@ pub fn run_node<C: Core>(
     drop(context);
     runtime.shutdown_background();
     result
+}
+
+fn start_transport(
+    config: &Config,
+    registry_id: vidalia_types::RegistryId,
+    secrets: &OperatorSecrets,
+    runtime: &tokio::runtime::Handle,
+) -> Result<Transport<vidalia_replica::Message>, NodeError> {
+    let settings = TransportSettings {
+        registry_id,
+        operator: config.operator,
+        identity_seed: &secrets.identity_key.get_seed(),
+        coalescing_interval: Duration::from_millis(config.peers.coalescing_interval_ms),
+        bulk_thread_count: config.get_cpu_count().div_ceil(8),
+    };
+    Ok(Transport::start(
+        &settings,
+        bind_listener(config.peers.listen_address)?,
+        runtime,
+    )?)
 }
 
 /// Checks and prepares `directories`, and returns the archive.
