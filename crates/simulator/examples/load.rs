@@ -24,6 +24,9 @@ struct Arguments {
     first_seed: u64,
     #[arg(long, default_value_t = 1)]
     seed_count: u64,
+    /// Runs these seeds in place of a range.
+    #[arg(long, value_delimiter = ',')]
+    seeds: Vec<u64>,
     #[arg(long, default_value_t = 4)]
     thread_count: usize,
     #[arg(long)]
@@ -40,6 +43,15 @@ struct Arguments {
     megabits_per_second: Option<u64>,
     #[arg(long, value_parser = clap::value_parser!(u32).range(..=2_000))]
     loss_basis_points: Option<u32>,
+    /// The time that work takes on the slowest machine, in percent.
+    #[arg(long)]
+    max_cost_percent: Option<u64>,
+    #[arg(long)]
+    packet_ns: Option<u64>,
+    #[arg(long)]
+    snapshot_megabytes: Option<u64>,
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    snapshot_sync_megabytes: Option<u64>,
     #[arg(long)]
     onset_ms: Option<u64>,
     /// Makes the first this many leaders faulty.
@@ -51,6 +63,9 @@ struct Arguments {
     /// Also prints one line for each interval of this length.
     #[arg(long, value_parser = clap::value_parser!(u64).range(100..))]
     timeline_ms: Option<u64>,
+    /// Also prints the mean duration of each stage of an acknowledgment.
+    #[arg(long)]
+    stages: bool,
 }
 
 fn parse_fault(text: &str) -> Result<FaultKind, String> {
@@ -74,6 +89,19 @@ fn build_test(arguments: &Arguments, name: &str, seed: u64) -> LoadTest {
         (&mut test.request_weight, arguments.request_weight),
         (&mut test.onset_ms, arguments.onset_ms),
         (&mut test.load_ms, arguments.load_ms),
+        (&mut test.hardware.packet_ns, arguments.packet_ns),
+        (
+            &mut test.hardware.cost_percents.1,
+            arguments.max_cost_percent,
+        ),
+        (
+            &mut test.hardware.snapshot_megabytes,
+            arguments.snapshot_megabytes,
+        ),
+        (
+            &mut test.hardware.snapshot_sync_megabytes,
+            arguments.snapshot_sync_megabytes,
+        ),
         (&mut test.hardware.cpu_millicores, arguments.cpu_millicores),
         (
             &mut test.hardware.megabits_per_second,
@@ -85,7 +113,9 @@ fn build_test(arguments: &Arguments, name: &str, seed: u64) -> LoadTest {
     test.faults
         .extend(arguments.fault.iter().cloned().map(LoadFault::Byzantine));
     test.faulty_leader_count = arguments.faulty_leader_count;
-    test.copy_count = arguments.copy_count.map_or(test.copy_count, usize::from);
+    if let Some(copy_count) = arguments.copy_count {
+        test.copy_counts = copy_count.into()..=copy_count.into();
+    }
     test.hardware.loss_basis_points = arguments
         .loss_basis_points
         .unwrap_or(test.hardware.loss_basis_points);
@@ -100,12 +130,15 @@ fn main() -> ExitCode {
         .without_time()
         .with_ansi(false)
         .init();
-    let seeds = arguments.first_seed..arguments.first_seed + arguments.seed_count;
+    let mut seeds = arguments.seeds.clone();
+    if seeds.is_empty() {
+        seeds.extend(arguments.first_seed..arguments.first_seed + arguments.seed_count);
+    }
     let runs = Vec::from_iter(
         arguments
             .cases
             .iter()
-            .flat_map(|name| seeds.clone().map(move |seed| (name, seed))),
+            .flat_map(|name| seeds.iter().map(move |seed| (name, *seed))),
     );
     let (next_index, has_failure) = (AtomicUsize::new(0), AtomicBool::new(false));
     let run_tests = || {
@@ -116,9 +149,11 @@ fn main() -> ExitCode {
                     let timeline = arguments
                         .timeline_ms
                         .map(|step_ms| report.format_timeline(step_ms));
+                    let stages = arguments.stages.then(|| report.format_stages());
                     println!(
-                        "{}{name}, seed {seed}: {report} ({:.1?})",
+                        "{}{}{name}, seed {seed}: {report} ({:.1?})",
                         timeline.unwrap_or_default(),
+                        stages.unwrap_or_default(),
                         start.elapsed()
                     );
                 }

@@ -24,7 +24,8 @@ const MESSAGE_NS: u64 = 25_000;
 /// Checksums and indexing, for each byte of a batch.
 pub(crate) const LOG_BYTE_NS: u64 = 11;
 const ED25519_NS: u64 = 6_600;
-const EXECUTION_NS: u64 = 3_500;
+/// Encoding and hashing, for each byte of a snapshot.
+pub(crate) const SNAPSHOT_BYTE_NS: u64 = 4;
 /// HTTP, admission and the acknowledgment, at the one operator that a client calls.
 const ADMISSION_NS: u64 = 300_000;
 /// The same for a request that is refused.
@@ -73,8 +74,8 @@ impl CostMeter {
         self.charge_time(byte_count, TRANSPORT_BYTE_NS);
     }
 
-    pub fn charge_execution(&self, result_count: u64) {
-        self.charge_time(result_count as usize, EXECUTION_NS * self.request_weight);
+    pub fn charge_execution(&self, result_count: u64, request_ns: u64) {
+        self.charge_time(result_count as usize, request_ns * self.request_weight);
     }
 
     /// A smaller committee divides the same clients among fewer operators, so each call costs less.

@@ -42,7 +42,7 @@ pub enum FaultKind {
     /// Suspends the process, with its connections open.
     Pause,
     /// Limits an honest process to this share of the CPU time that it needs, and delays its syncs.
-    /// Only the testbed runs it.
+    /// The simulator runs it only with `Hardware`.
     Slow {
         cpu_fraction: f64,
         fsync_delay_ms: u64,

@@ -10,6 +10,12 @@ pub struct Hardware {
     pub cpu_millicores: u64,
     /// The time that work takes on the fastest and the slowest machine. Most are near the first.
     pub cost_percents: (u64, u64),
+    /// The CPU share of a verification or execution thread, relative to that of the core.
+    pub worker_weight_percent: u64,
+    /// CPU time of the execution of one request, which grows with the state.
+    pub execution_ns: u64,
+    /// Whether packets take the CPU time of a further core.
+    pub has_network_core: bool,
     /// CPU time for each packet that a machine sends or receives, outside the operator's process.
     pub packet_ns: u64,
     pub packet_payload_bytes: usize,
@@ -24,6 +30,10 @@ pub struct Hardware {
     /// Mean duration of a write with `fsync`, without its payload.
     pub sync_ms: u64,
     pub disk_megabytes_per_second: u64,
+    /// The size of the one snapshot that each operator writes during the load, or 0.
+    pub snapshot_megabytes: u64,
+    /// The part of it that one `fsync` writes. The log's writes wait behind it.
+    pub snapshot_sync_megabytes: u64,
 }
 
 impl Hardware {
@@ -31,6 +41,9 @@ impl Hardware {
     pub const REFERENCE: Self = Self {
         cpu_millicores: 2_000,
         cost_percents: (100, 100),
+        worker_weight_percent: 100,
+        execution_ns: 3_500,
+        has_network_core: false,
         packet_ns: 0,
         packet_payload_bytes: 1_448,
         megabits_per_second: 1_000,
@@ -39,6 +52,8 @@ impl Hardware {
         jitter_ms: 2,
         sync_ms: 2,
         disk_megabytes_per_second: 500,
+        snapshot_megabytes: 0,
+        snapshot_sync_megabytes: 32,
     };
     /// Virtual machines with steal time, whose network is a tunnel that runs on the same two cores.
     pub const TUNNELED: Self = Self {
@@ -62,5 +77,26 @@ impl Hardware {
         sync_ms: 4,
         disk_megabytes_per_second: 125,
         ..Self::REFERENCE
+    };
+    /// The standard cluster with 80 million receipts: two cores of speeds that differ threefold, and
+    /// a third one for packets of 1,500 bytes.
+    pub const STANDARD: Self = Self {
+        cost_percents: (80, 240),
+        worker_weight_percent: 41,
+        execution_ns: 6_000,
+        has_network_core: true,
+        packet_ns: 35_000,
+        max_queueing_ms: 250,
+        snapshot_megabytes: 1_000,
+        ..Self::REFERENCE
+    };
+    /// The same with the network and the disk of `DEGRADED`.
+    pub const STANDARD_DEGRADED: Self = Self {
+        megabits_per_second: Self::DEGRADED.megabits_per_second,
+        loss_basis_points: Self::DEGRADED.loss_basis_points,
+        jitter_ms: Self::DEGRADED.jitter_ms,
+        sync_ms: Self::DEGRADED.sync_ms,
+        disk_megabytes_per_second: Self::DEGRADED.disk_megabytes_per_second,
+        ..Self::STANDARD
     };
 }

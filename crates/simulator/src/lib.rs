@@ -12,6 +12,7 @@
 mod byzantine;
 mod checker;
 mod cluster;
+mod compound_faults;
 mod cost;
 mod fault;
 mod fault_file;
@@ -22,6 +23,7 @@ mod load_test;
 mod scenario;
 mod schedule;
 mod scheme;
+mod stages;
 
 pub use byzantine::{ByzantineCore, FaultReport, STEERING_WINDOW_MS};
 pub use checker::{Property, Violation};
@@ -29,6 +31,7 @@ pub use cluster::{
     CallCounts, Cluster, Delivery, Disks, Envelope, RunReport, SimulationError, get_delay_ms,
     run_load_test, run_scenario,
 };
+pub use compound_faults::draw_fault_file;
 pub use fault::*;
 pub use fault_file::FaultFileError;
 pub use hardware::Hardware;
@@ -36,3 +39,4 @@ pub use load_report::*;
 pub use load_test::*;
 pub use scenario::*;
 pub use schedule::{FIRST_MEMBERSHIP_SEED, run_schedule};
+pub use stages::STAGE_NAMES;

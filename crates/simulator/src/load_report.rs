@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt, ops::RangeBounds};
 
 use vidalia_types::{OperatorId, View};
 
-use crate::CallCounts;
+use crate::{CallCounts, STAGE_NAMES};
 
 /// One simulated request. Times count from the start of the load, and durations from `created_ms`.
 #[derive(Clone, Copy, Debug)]
@@ -15,6 +15,8 @@ pub struct RequestSample {
     /// Until the client also has a proof against a checkpoint that covers the request.
     pub proof_ms: u64,
     pub is_unknown: bool,
+    /// The parts of `acknowledgment_ms`, in the order of `STAGE_NAMES`.
+    pub stages_ms: Option<[u64; STAGE_NAMES.len()]>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -45,6 +47,8 @@ pub struct LoadReport {
     /// For the end of each period, the time until every honest operator had its checkpoint.
     pub lags_ms: BTreeMap<u64, u64>,
     pub call_counts: CallCounts,
+    /// How often the vote or the block share of each operator completed a quorum.
+    pub last_signer_counts: BTreeMap<OperatorId, u64>,
     /// Means over the load and the honest operators.
     pub used_millicores: u64,
     pub sent_megabits_per_second: u64,
@@ -142,6 +146,40 @@ impl LoadReport {
             .count()
     }
 
+    /// Returns the mean duration of each stage, over the requests for which `is_included` holds.
+    fn format_stage_means(&self, is_included: impl Fn(&RequestSample) -> bool) -> String {
+        let requests = self.requests.iter().filter(|request| is_included(request));
+        let samples = Vec::from_iter(requests.filter_map(|request| request.stages_ms));
+        let compute_mean_ms = |stage: usize| {
+            samples
+                .iter()
+                .map(|stages_ms| stages_ms[stage])
+                .sum::<u64>()
+                / samples.len().max(1) as u64
+        };
+        (0..STAGE_NAMES.len())
+            .map(|stage| format!("{:9}", compute_mean_ms(stage)))
+            .collect()
+    }
+
+    /// Returns the mean stages of all requests and of the slowest 2%, and who delayed most quorums.
+    pub fn format_stages(&self) -> String {
+        let slow_ms = self.compute_acknowledgment_ms(.., 98);
+        let mut counts = Vec::from_iter(&self.last_signer_counts);
+        counts.sort_by_key(|(_, count)| std::cmp::Reverse(**count));
+        let total_count = self.last_signer_counts.values().sum::<u64>();
+        let format_count = |(operator, count): (&OperatorId, &u64)| {
+            format!(" {operator} ({}%)", 100 * count / total_count)
+        };
+        format!(
+            "mean, ms  {}\nall       {}\nslowest 2%{}\nlast in a quorum:{}\n",
+            String::from_iter(STAGE_NAMES.map(|name| format!("{name:>9}"))),
+            self.format_stage_means(|_| true),
+            self.format_stage_means(|request| request.acknowledgment_ms >= slow_ms),
+            String::from_iter(counts.into_iter().take(5).map(format_count)),
+        )
+    }
+
     /// Returns one line for each `step_ms` of the load.
     pub fn format_timeline(&self, step_ms: u64) -> String {
         let format_step = |start_ms: u64| {
@@ -166,7 +204,7 @@ impl LoadReport {
                 .range(range.clone())
                 .map(|(_, lag_ms)| format!(", lag {lag_ms} ms"));
             format!(
-                "{start_ms:6} ms: {:2} blocks, {:6}/s, acknowledgment p50 {:5} p99 {:5}, proof p99 {:5}{}\n",
+                "{start_ms:6} ms: {:2} blocks, {:6}/s, acknowledgment p50 {:5} p99 {:5}, proof p99 {:5}, stages{}{}\n",
                 self.blocks
                     .iter()
                     .filter(|block| range.contains(&block.executed_ms))
@@ -175,6 +213,8 @@ impl LoadReport {
                 self.compute_acknowledgment_ms(range.clone(), 50),
                 self.compute_acknowledgment_ms(range.clone(), 99),
                 self.compute_proof_ms(range.clone(), 99),
+                (self.format_stage_means(|request| range.contains(&request.created_ms)))
+                    .replace("    ", " "),
                 String::from_iter(lags.chain(views)),
             )
         };
@@ -190,10 +230,11 @@ impl fmt::Display for LoadReport {
         let convert_to_percent = |count: u64| 100 * count / self.requests.len().max(1) as u64;
         write!(
             formatter,
-            "proof p99 {} ms; acknowledgment p50 {}, p99 {} ms; {}/s; commit gap {} ms; lag {} ms; {} view changes, {} honest; {} unknown; calls {}%, refused {}%; {} millicores, {} Mbit/s",
+            "proof p99 {} ms; acknowledgment p50 {}, p99 {}, maximum {} ms; {}/s; commit gap {} ms; lag {} ms; {} view changes, {} honest; {} unknown; calls {}%, refused {}%; {} millicores, {} Mbit/s",
             self.compute_proof_ms(.., 99),
             self.compute_acknowledgment_ms(.., 50),
             self.compute_acknowledgment_ms(.., 99),
+            self.compute_acknowledgment_ms(.., 100),
             self.compute_committed_rate(0, self.load_ms),
             self.compute_max_commit_gap_ms(),
             self.compute_max_lag_ms(..),

@@ -1,9 +1,10 @@
 //! The description of a run under open-loop load.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use crate::{
     FaultKind, Forgery, ForgeryMode, Hardware, LaneMode, LeaderMode, StallMode, WithholdingMode,
+    compound_faults,
 };
 
 /// What happens at the onset. Each applies to the same `f` operators, except for `Partition`.
@@ -35,6 +36,8 @@ pub enum LoadFault {
     Partition {
         duration_ms: u64,
     },
+    /// The faults, the times and the operators of `vidalia-testbed scenario` with the seed of the test.
+    Scenario,
 }
 
 /// Everything that determines a run of `run_load_test`. Rates count real requests.
@@ -47,13 +50,15 @@ pub struct LoadTest {
     pub hardware: Hardware,
     pub requests_per_second: u64,
     /// Further operators to which a client sends each request at once.
-    pub copy_count: usize,
+    pub copy_counts: RangeInclusive<usize>,
     /// Makes each copy a write of the same client, this long after the original, as in the testbed.
     pub copy_delay_ms: Option<u64>,
     /// Whether half of the requests choose their first operator by Zipf's law.
     pub has_hot_operators: bool,
-    /// In this interval the rate is 1.5 times as high, and every request first goes to one of a few operators.
+    /// In this interval of every 20 s, the rate is 1.5 times as high.
     pub burst_ms: Range<u64>,
+    /// The part of a burst's requests that is concentrated, and the part of the operators that gets it.
+    pub burst_percents: (u32, usize),
     pub faults: Vec<LoadFault>,
     /// Makes the first this many leaders faulty, and the following ones honest. By default the
     /// faulty operators are random.
@@ -138,12 +143,16 @@ fn find_conditions(name: &str) -> Option<(Hardware, Vec<LoadFault>)> {
                 Equivocation,
             ],
         ),
+        "standard" => (Hardware::STANDARD, vec![]),
+        "standard-loss" => (Hardware::STANDARD_DEGRADED, vec![]),
+        "standard-frozen" => (Hardware::STANDARD_DEGRADED, vec![Frozen]),
+        "scenario" => (Hardware::STANDARD_DEGRADED, vec![Scenario]),
         _ => return None,
     })
 }
 
 impl LoadTest {
-    pub const CASE_NAMES: [&str; 24] = [
+    pub const CASE_NAMES: [&str; 28] = [
         "healthy",
         "frozen",
         "degraded",
@@ -168,6 +177,10 @@ impl LoadTest {
         "tunneled-frozen",
         "tunneled-burst",
         "tunneled-compound",
+        "standard",
+        "standard-loss",
+        "standard-frozen",
+        "scenario",
     ];
 
     /// Returns the case with `name`, one of `CASE_NAMES`.
@@ -176,6 +189,7 @@ impl LoadTest {
         let (onset_ms, load_ms) = match name {
             "partition" => (3_000, 35_000),
             "subset-after-ban" => (11_300, 20_000),
+            "scenario" => (compound_faults::ONSET_MS, 60_000),
             _ => (3_000, 15_000),
         };
         Some(Self {
@@ -190,19 +204,26 @@ impl LoadTest {
             } else {
                 30_000
             },
-            copy_count: match name {
-                "copies" => 2,
-                "tunneled-burst" | "tunneled-compound" | "degraded-banned" => 1,
-                _ => 0,
+            copy_counts: match name {
+                "copies" => 2..=2,
+                "tunneled-burst" | "tunneled-compound" | "degraded-banned" => 1..=1,
+                "scenario" => 0..=2,
+                _ => 0..=0,
             },
-            copy_delay_ms: (name == "degraded-banned").then_some(500),
+            copy_delay_ms: matches!(name, "degraded-banned" | "scenario").then_some(500),
             burst_ms: match name {
                 "tunneled-burst" | "tunneled-compound" => 6_000..11_000,
+                "scenario" => 15_000..20_000,
                 _ => 0..0,
+            },
+            burst_percents: if name == "scenario" {
+                (33, 30)
+            } else {
+                (100, 8)
             },
             has_hot_operators: matches!(
                 name,
-                "degraded-banned" | "degraded-hot" | "degraded-compound"
+                "degraded-banned" | "degraded-hot" | "degraded-compound" | "scenario"
             ),
             faults,
             faulty_leader_count: None,

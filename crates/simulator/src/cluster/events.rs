@@ -39,6 +39,8 @@ pub(super) enum Event {
         index: usize,
         bytes: Rc<[u8]>,
     },
+    /// The machine with this index writes a part of its snapshot in a load test.
+    SnapshotPart(usize),
     /// Clients act and checkers look at every operator.
     Tick,
 }

@@ -61,6 +61,11 @@ impl Cluster<'_> {
     pub(super) fn start_fault(&mut self, fault_index: usize) {
         let fault = &self.scenario.plan.faults[fault_index];
         tracing::warn!(?fault, "fault starts");
+        if let FaultKind::LyingToClients(_) = fault.kind {
+            // Whatever the lie, the client gets no acknowledgment from such an operator.
+            let operators = fault.operators.iter().filter(|_| self.resources.is_some());
+            self.writes.dropping_operators.extend(operators);
+        }
         if fault.kind.is_byzantine() {
             return;
         }
@@ -76,6 +81,15 @@ impl Cluster<'_> {
             let machine = &mut self.machines[index];
             match fault.kind {
                 FaultKind::Pause => machine.pause_count += 1,
+                FaultKind::Slow {
+                    cpu_fraction,
+                    fsync_delay_ms,
+                } if let Some(resources) = &mut self.resources => {
+                    let used_millicores = resources.get_usage(index).0 / fault.at_ms.max(1) / 1_000;
+                    #[expect(clippy::float_arithmetic, reason = "one product is deterministic")]
+                    let millicores = (used_millicores as f64 * cpu_fraction) as u64;
+                    resources.throttle_host(index, millicores, fsync_delay_ms);
+                }
                 FaultKind::Kill
                 | FaultKind::Wipe
                 | FaultKind::OldDisk { .. }
@@ -113,6 +127,14 @@ impl Cluster<'_> {
                 }
                 FaultKind::CorruptDisk { flipped_bit_count } => {
                     self.flip_bits(index, flipped_bit_count)
+                }
+                FaultKind::Slow { .. } if let Some(resources) = &mut self.resources => {
+                    resources.throttle_host(index, resources.hardware.cpu_millicores, 0);
+                    continue;
+                }
+                FaultKind::LyingToClients(_) => {
+                    (self.writes.dropping_operators).remove(&self.machines[index].operator);
+                    continue;
                 }
                 FaultKind::Pause => {
                     self.resume_process(index);

@@ -1,6 +1,6 @@
 //! A run under open-loop load. The safety checks apply; deadlines are the caller's to check.
 
-use std::{cell::RefCell, collections::BTreeMap};
+use std::{cell::RefCell, collections::BTreeMap, ops::Range};
 
 use rand::{
     RngExt, SeedableRng,
@@ -19,10 +19,13 @@ use super::{Cluster, Delivery, TICK_INTERVAL_MS, events::Event, image::LOAD_TEST
 use crate::{
     BlockSample, FaultKind, LoadFault, LoadReport, LoadTest, OperatorSet, RequestSample, Scenario,
     Setup, SimulationError, ViewSample, Violation, WithholdingMode,
-    hardware::REFERENCE_OPERATOR_COUNT,
+    compound_faults::draw_scaled_plan, hardware::REFERENCE_OPERATOR_COUNT, stages::StageTrace,
 };
 
-const BURST_OPERATOR_PERCENT: usize = 8;
+const BURST_CYCLE_MS: u64 = 20_000;
+/// The node starts a snapshot this long after a third of the load at the latest, and spreads it over the duration.
+const MAX_SNAPSHOT_DELAY_MS: u64 = 15_000;
+const SNAPSHOT_DURATION_MS: u64 = 40_000;
 /// The blocks for which each operator of a `LoadFault::RequestFlood` asks in one tick.
 const FLOOD_BLOCK_COUNT: u64 = 8;
 const EXPIRY_MS: u64 = 20_000;
@@ -41,6 +44,7 @@ struct LoadRun<'a> {
     /// For each of `report.requests`, the period of its block.
     periods: Vec<Option<Period>>,
     start_height: Height,
+    trace: &'a RefCell<StageTrace>,
     report: LoadReport,
 }
 
@@ -82,6 +86,12 @@ fn build_scenario(test: &LoadTest) -> Result<Scenario, Violation> {
         load_ms: 0,
         ..Scenario::new(test.seed, setup)
     };
+    if test.faults.contains(&LoadFault::Scenario) {
+        scenario.plan = draw_scaled_plan(test.seed, test.operator_count, test.load_ms);
+        let faults = scenario.plan.faults.iter();
+        scenario.faulty = faults.flat_map(|fault| fault.operators.clone()).collect();
+        return Ok(scenario);
+    }
     let mut operators = Vec::from_iter((0..test.operator_count).map(OperatorId));
     let attacks_leader = |fault: &LoadFault| match fault {
         LoadFault::Byzantine(kind) => !kind.needs_leader(),
@@ -141,8 +151,11 @@ pub fn run_load_test(test: &LoadTest) -> Result<LoadReport, SimulationError> {
     };
     let scenario = build_scenario(test).map_err(|violation| build_error(None, violation))?;
     let openings = RefCell::new(BTreeMap::new());
+    let trace = RefCell::new(StageTrace::new(test.operator_count));
     let mut cluster = Cluster::open(&scenario).map_err(|violation| build_error(None, violation))?;
-    cluster.set_filter(|envelope| {
+    let (registry_id, trace, openings) = (cluster.checker.registry_id, &trace, &openings);
+    cluster.set_filter(move |envelope| {
+        trace.borrow_mut().record_message(&registry_id, envelope);
         if let Message::Consensus(message) = envelope.message
             && let Body::Proposal(proposal) = &message.body
         {
@@ -161,6 +174,7 @@ pub fn run_load_test(test: &LoadTest) -> Result<LoadReport, SimulationError> {
         request_count: 0,
         periods: Vec::new(),
         start_height: Height(0),
+        trace,
         report: LoadReport::default(),
     };
     run.run_load()
@@ -180,6 +194,7 @@ impl LoadRun<'_> {
             .create_client((0..self.test.operator_count.into()).collect());
         self.cluster.get_resources().reset_usage();
         self.start_height = self.find_median_height();
+        self.schedule_snapshots();
         while let elapsed_ms = self.get_elapsed_ms()
             && elapsed_ms <= self.test.load_ms + TIMEOUT_MS
             && (elapsed_ms < self.test.load_ms || !self.has_every_proof())
@@ -208,6 +223,19 @@ impl LoadRun<'_> {
             }
         }
         self.cluster.check_history()
+    }
+
+    fn schedule_snapshots(&mut self) {
+        let hardware = self.test.hardware;
+        let part_count = hardware.snapshot_megabytes / hardware.snapshot_sync_megabytes;
+        for index in (0..self.cluster.machines.len()).filter(|_| part_count > 0) {
+            let delay_ms = self.cluster.rng.random_range(0..MAX_SNAPSHOT_DELAY_MS);
+            let start_ms = self.start_ms + self.test.load_ms / 3 + delay_ms;
+            for part in 0..part_count {
+                let at_ms = start_ms + part * SNAPSHOT_DURATION_MS / part_count;
+                (self.cluster.queue).schedule_event(at_ms, Event::SnapshotPart(index));
+            }
+        }
     }
 
     fn has_every_proof(&self) -> bool {
@@ -252,6 +280,7 @@ impl LoadRun<'_> {
                     cluster.cut_links(&split_committee(self.test)[0], duration_ms)
                 }
                 LoadFault::Equivocation
+                | LoadFault::Scenario
                 | LoadFault::RequestFlood
                 | LoadFault::ResponseFlood
                 | LoadFault::Byzantine(_)
@@ -298,7 +327,9 @@ impl LoadRun<'_> {
     /// Schedules the requests of the next tick at random times. Each transfers the next receipt.
     fn create_requests(&mut self, client: usize) {
         let (test, end_ms) = (self.test, self.get_elapsed_ms() + TICK_INTERVAL_MS);
-        let burst_ms = end_ms.clamp(test.burst_ms.start, test.burst_ms.end) - test.burst_ms.start;
+        let Range { start, end } = test.burst_ms;
+        let burst_ms = end_ms / BURST_CYCLE_MS * (end - start)
+            + ((end_ms % BURST_CYCLE_MS).clamp(start, end) - start);
         let due_count =
             (end_ms + burst_ms / 2) * test.requests_per_second / (1_000 * test.request_weight);
         let cluster = &mut self.cluster;
@@ -319,11 +350,11 @@ impl LoadRun<'_> {
             let created_ms = cluster.queue.now_ms + cluster.rng.random_range(0..TICK_INTERVAL_MS);
             let request =
                 cluster.sign_operation((holding.holder, operation), created_ms, EXPIRY_MS);
-            for index in index::sample(
-                &mut cluster.rng,
-                cluster.machines.len(),
-                self.test.copy_count,
-            ) {
+            let copy_count = match test.copy_counts.clone().into_inner() {
+                (min_count, max_count) if min_count == max_count => min_count,
+                _ => cluster.rng.random_range(test.copy_counts.clone()),
+            };
+            for index in index::sample(&mut cluster.rng, cluster.machines.len(), copy_count) {
                 if let Some(delay_ms) = test.copy_delay_ms {
                     let mut copy = request.clone();
                     copy.created_ms += delay_ms;
@@ -336,10 +367,13 @@ impl LoadRun<'_> {
                     .queue
                     .schedule_event(created_ms + delay_ms, Event::Submit { index, bytes });
             }
-            let rank = if test.burst_ms.contains(&(created_ms - self.start_ms)) {
-                Some(cluster.rng.random_range(
-                    0..(self.hot_operators.len() * BURST_OPERATOR_PERCENT).div_ceil(100),
-                ))
+            let (request_percent, operator_percent) = test.burst_percents;
+            let cycle_ms = (created_ms - self.start_ms) % BURST_CYCLE_MS;
+            let rank = if test.burst_ms.contains(&cycle_ms)
+                && cluster.rng.random_ratio(request_percent, 100)
+            {
+                let rank_count = (self.hot_operators.len() * operator_percent).div_ceil(100);
+                Some(cluster.rng.random_range(0..rank_count))
             } else {
                 draw_rank(&mut cluster.rng, test.operator_count).filter(|_| test.has_hot_operators)
             };
@@ -409,19 +443,25 @@ impl LoadRun<'_> {
         let (cluster, mut results) = (&mut self.cluster, Vec::new());
         for (write, time_ms, acknowledgment) in std::mem::take(&mut cluster.writes.acknowledged) {
             let period = Period::from_timestamp(acknowledgment.block.record.timestamp_ms);
-            cluster.check_acknowledgment(&write.request.id, *acknowledgment)?;
-            results.push((write.request, time_ms, Some(period)));
+            let (request, block_hash) = (write.request, acknowledgment.block.record.block_hash);
+            let stages_ms = (self.trace.borrow()).find_stages_ms(
+                &request.bytes,
+                &block_hash,
+                request.created_ms..time_ms,
+            );
+            cluster.check_acknowledgment(&request.id, *acknowledgment)?;
+            results.push((request, time_ms, Some(period), stages_ms));
         }
         while let Some((key, write)) = cluster.writes.pending.first_key_value()
             && let (key, created_ms) = (*key, write.request.created_ms)
             && cluster.queue.now_ms >= created_ms + TIMEOUT_MS
         {
             let write = cluster.writes.remove_write(key, cluster.queue.now_ms);
-            results.extend(write.map(|write| (write.request, created_ms + TIMEOUT_MS, None)));
+            results.extend(write.map(|write| (write.request, created_ms + TIMEOUT_MS, None, None)));
         }
         // A copy has the expiry of its original, and is not measured.
         results.retain(|(request, ..)| request.expires_at_ms == request.created_ms + EXPIRY_MS);
-        for (request, end_ms, period) in results {
+        for (request, end_ms, period, stages_ms) in results {
             let created_ms = request.created_ms;
             self.periods.push(period);
             self.report.requests.push(RequestSample {
@@ -429,6 +469,7 @@ impl LoadRun<'_> {
                 acknowledgment_ms: end_ms - created_ms,
                 proof_ms: TIMEOUT_MS,
                 is_unknown: period.is_none(),
+                stages_ms,
             });
         }
         Ok(())
@@ -490,6 +531,7 @@ impl LoadRun<'_> {
         LoadReport {
             onset_ms: self.test.onset_ms,
             load_ms: self.test.load_ms,
+            last_signer_counts: self.trace.borrow().last_signer_counts.clone(),
             call_counts: self.cluster.writes.call_counts,
             ..report
         }

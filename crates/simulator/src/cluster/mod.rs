@@ -259,6 +259,7 @@ impl<'a> Cluster<'a> {
                 Event::EndDisturbance(index) => self.end_disturbance(index)?,
                 Event::Write(event) => self.handle_write_event(event)?,
                 Event::Submit { index, bytes } => _ = self.submit_request(index, &bytes)?,
+                Event::SnapshotPart(index) => self.charge_snapshot_part(index),
                 Event::Tick => break,
             }
         }

@@ -1,6 +1,5 @@
 //! `scenario`: the workload file and the fault file of one compound scenario.
 
-mod faults;
 mod traffic;
 
 use std::{fs::File, io::BufWriter, path::PathBuf};
@@ -64,7 +63,7 @@ pub fn write_scenario(arguments: &ScenarioArguments, output: Output) -> Result<(
         account_count: arguments.accounts,
         operator_count: arguments.operators,
     };
-    let faults = faults::draw_fault_file(seed, arguments.operators, duration_ms.into());
+    let faults = vidalia_simulator::draw_fault_file(seed, arguments.operators, duration_ms.into());
     write_json(&arguments.faults, &faults)?;
     File::create(&arguments.workload)
         .and_then(|file| {

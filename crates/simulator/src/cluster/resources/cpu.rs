@@ -1,10 +1,12 @@
-//! The threads of one process, which share its CPU time equally.
+//! The threads of one process, which share its CPU time by their weights.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use vidalia_types::Queue;
 
 const CORE_MILLICORES: u64 = 1_000;
+/// The weight of a thread with the normal priority.
+const NORMAL_WEIGHT: u64 = 100;
 
 /// A pool of threads that run their tasks in the order of submission.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,12 +30,16 @@ impl ThreadPool {
 struct Task<T> {
     pool: ThreadPool,
     remaining_ns: u64,
+    /// The share in the current step of `run_until`.
+    millicores: u64,
     result: Option<T>,
 }
 
 /// Each task may have a result `T`, which becomes available when the task ends.
 pub struct Cpu<T> {
-    millicores: u64,
+    pub millicores: u64,
+    /// See `Hardware::worker_weight_percent`.
+    worker_weight: u64,
     /// Threads of other processes that always run.
     pub competing_thread_count: u64,
     running: Vec<Task<T>>,
@@ -44,9 +50,10 @@ pub struct Cpu<T> {
 }
 
 impl<T> Cpu<T> {
-    pub fn new(millicores: u64) -> Self {
+    pub fn new(millicores: u64, worker_weight: u64) -> Self {
         Self {
             millicores,
+            worker_weight,
             competing_thread_count: 0,
             running: Vec::new(),
             waiting: BTreeMap::new(),
@@ -56,27 +63,50 @@ impl<T> Cpu<T> {
         }
     }
 
-    /// Returns the share of each running thread.
-    pub fn get_thread_millicores(&self) -> u64 {
-        let thread_count = self.running.len() as u64 + self.competing_thread_count;
-        (self.millicores / thread_count.max(1)).clamp(1, CORE_MILLICORES)
+    fn get_weight(&self, pool: ThreadPool) -> u64 {
+        match pool {
+            _ if self.worker_weight == NORMAL_WEIGHT => NORMAL_WEIGHT,
+            ThreadPool::Jobs(Queue::Verify | Queue::Execute) => self.worker_weight,
+            ThreadPool::Jobs(Queue::Background | Queue::Transfer) => self.worker_weight / 10,
+            _ => NORMAL_WEIGHT,
+        }
+    }
+
+    /// Returns the share of a running thread of `pool`. What a heavier thread cannot use, because
+    /// it runs on one core, goes to the others.
+    pub fn get_thread_millicores(&self, pool: ThreadPool) -> u64 {
+        let own_weight = self.get_weight(pool);
+        let weights = self.running.iter().map(|task| self.get_weight(task.pool));
+        let mut total_weight =
+            weights.clone().sum::<u64>() + self.competing_thread_count * NORMAL_WEIGHT;
+        let mut millicores = self.millicores;
+        for weight in weights.filter(|weight| *weight > own_weight) {
+            if millicores * weight / total_weight > CORE_MILLICORES {
+                (millicores, total_weight) = (millicores - CORE_MILLICORES, total_weight - weight);
+            }
+        }
+        (millicores * own_weight / total_weight.max(own_weight)).clamp(1, CORE_MILLICORES)
     }
 
     /// Returns when the next task ends, unless another one starts before.
     pub fn find_next_end_ns(&self) -> Option<u64> {
-        let remaining_ns = self.running.iter().map(|task| task.remaining_ns).min()?;
-        Some(self.now_ns + (remaining_ns * CORE_MILLICORES).div_ceil(self.get_thread_millicores()))
+        let durations_ns = self.running.iter().map(|task| {
+            (task.remaining_ns * CORE_MILLICORES).div_ceil(self.get_thread_millicores(task.pool))
+        });
+        Some(self.now_ns + durations_ns.min()?)
     }
 
     fn run_until(&mut self, now_ns: u64) {
         while self.now_ns < now_ns {
             let step_end_ns = self.find_next_end_ns().unwrap_or(now_ns).min(now_ns);
-            let served_ns = (step_end_ns - self.now_ns)
-                .saturating_mul(self.get_thread_millicores())
-                / CORE_MILLICORES;
-            self.now_ns = step_end_ns;
+            let step_ns = step_end_ns - std::mem::replace(&mut self.now_ns, step_end_ns);
+            for index in 0..self.running.len() {
+                self.running[index].millicores =
+                    self.get_thread_millicores(self.running[index].pool);
+            }
             let mut index = 0;
             while let Some(task) = self.running.get_mut(index) {
+                let served_ns = step_ns.saturating_mul(task.millicores) / CORE_MILLICORES;
                 self.used_ns += served_ns;
                 task.remaining_ns = task.remaining_ns.saturating_sub(served_ns);
                 if task.remaining_ns == 0 {
@@ -98,6 +128,7 @@ impl<T> Cpu<T> {
         let task = Task {
             pool,
             remaining_ns: cost_ns,
+            millicores: 0,
             result,
         };
         let running = self.running.iter().filter(|task| task.pool == pool);
@@ -121,7 +152,7 @@ mod tests {
 
     #[test]
     fn share_one_core_among_pools_and_serialize_each_pool() {
-        let mut cpu = Cpu::new(1_000);
+        let mut cpu = Cpu::new(1_000, NORMAL_WEIGHT);
         cpu.submit_task(0, ThreadPool::Core, 100, Some("first"));
         cpu.submit_task(0, ThreadPool::Core, 100, Some("second"));
         cpu.submit_task(0, ThreadPool::Http, 500, Some("other"));
@@ -134,10 +165,20 @@ mod tests {
 
     #[test]
     fn limit_a_thread_to_one_core_and_to_its_share() {
-        let mut cpu = Cpu::new(2_000);
+        let mut cpu = Cpu::new(2_000, NORMAL_WEIGHT);
         cpu.submit_task(0, ThreadPool::Core, 100, Some(()));
         assert_eq!(cpu.find_next_end_ns(), Some(100));
         cpu.competing_thread_count = 19;
         assert_eq!(cpu.find_next_end_ns(), Some(1_000));
+    }
+
+    #[test]
+    fn give_workers_what_the_core_cannot_use() {
+        let (mut cpu, worker) = (Cpu::new(2_000, 25), ThreadPool::Jobs(Queue::Verify));
+        for pool in [ThreadPool::Core, worker, worker] {
+            cpu.submit_task(0, pool, 100, Some(()));
+        }
+        assert_eq!(cpu.get_thread_millicores(ThreadPool::Core), 1_000);
+        assert_eq!(cpu.get_thread_millicores(worker), 500);
     }
 }

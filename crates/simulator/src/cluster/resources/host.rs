@@ -27,6 +27,10 @@ pub(super) enum TaskResult {
 pub(super) struct Host {
     pub cpu: Cpu<TaskResult>,
     pub cost_percent: u64,
+    /// When the last part of a snapshot is on the disk.
+    pub disk_busy_until_ms: u64,
+    /// What a `FaultKind::Slow` adds to each `fsync`.
+    pub sync_delay_ms: u64,
     pub uncharged_packet_ns: u64,
     /// The time of the earliest pending `MachineEvent::TaskEnd`.
     pub next_task_end_ms: u64,
@@ -52,7 +56,9 @@ impl Host {
         Self {
             cost_percent: min_percent + (max_percent - min_percent) * rank / max_rank,
             uncharged_packet_ns: 0,
-            cpu: Cpu::new(hardware.cpu_millicores),
+            cpu: Cpu::new(hardware.cpu_millicores, hardware.worker_weight_percent),
+            disk_busy_until_ms: 0,
+            sync_delay_ms: 0,
             next_task_end_ms: u64::MAX,
             is_turn_running: false,
             inputs: Vec::new(),
@@ -92,6 +98,12 @@ impl Resources {
 
     pub fn set_competing_threads(&mut self, index: usize, thread_count: u64) {
         self.hosts[index].cpu.competing_thread_count = thread_count;
+    }
+
+    /// Limits the process at `index` to `millicores`, and delays each of its syncs.
+    pub fn throttle_host(&mut self, index: usize, millicores: u64, sync_delay_ms: u64) {
+        let host = &mut self.hosts[index];
+        (host.cpu.millicores, host.sync_delay_ms) = (millicores, sync_delay_ms);
     }
 
     pub fn reset_usage(&mut self) {

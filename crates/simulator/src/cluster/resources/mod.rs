@@ -19,7 +19,7 @@ use self::{
 use super::{Cluster, events::MachineEvent};
 use crate::{
     Violation,
-    cost::{BASE_NS, LOG_BYTE_NS, MILLISECOND_NS},
+    cost::{BASE_NS, LOG_BYTE_NS, MILLISECOND_NS, SNAPSHOT_BYTE_NS},
 };
 
 pub(super) use self::host::Resources;
@@ -151,6 +151,8 @@ impl Cluster<'_> {
             disk_ms = self
                 .rng
                 .random_range(hardware.sync_ms / 2..=hardware.sync_ms * 3 / 2);
+            let (now_ms, host) = (self.queue.now_ms, self.get_host(index));
+            disk_ms += host.sync_delay_ms + host.disk_busy_until_ms.saturating_sub(now_ms);
         }
         if queue == Queue::Log {
             let byte_count = std::mem::take(&mut self.get_host(index).unlogged_bytes);
@@ -180,18 +182,31 @@ impl Cluster<'_> {
         let height = digests.last().map(|digest| digest.record.height);
         let charged_height =
             std::mem::replace(&mut self.get_host(index).charged_height, height).or(height);
+        let request_ns = self.get_resources().hardware.execution_ns;
         let records = digests.iter().rev().map(|digest| digest.record);
         for record in records.take_while(|record| Some(record.height) > charged_height) {
-            self.meter.charge_execution(record.results.size);
+            self.meter.charge_execution(record.results.size, request_ns);
         }
+    }
+
+    /// Charges the machine at `index` for the part of a snapshot that one `fsync` writes.
+    pub(super) fn charge_snapshot_part(&mut self, index: usize) {
+        let (now_ms, hardware) = (self.queue.now_ms, self.get_resources().hardware);
+        let megabytes = hardware.snapshot_sync_megabytes;
+        let busy_until_ms = &mut self.get_host(index).disk_busy_until_ms;
+        *busy_until_ms =
+            now_ms.max(*busy_until_ms) + megabytes * 1_000 / hardware.disk_megabytes_per_second;
+        let cost_ns = megabytes * 1_000_000 * SNAPSHOT_BYTE_NS;
+        self.submit_task(index, ThreadPool::Jobs(Queue::Background), cost_ns, None);
     }
 
     /// Charges the HTTP thread at `index` for one client's call.
     pub(super) fn charge_call(&mut self, index: usize, is_admitted: bool) {
         if let Some(resources) = &self.resources {
             self.meter.take_total_ns();
-            self.meter
-                .charge_call(is_admitted, resources.hardware.packet_ns);
+            let hardware = resources.hardware;
+            let packet_ns = u64::from(!hardware.has_network_core) * hardware.packet_ns;
+            self.meter.charge_call(is_admitted, packet_ns);
             self.submit_task(index, ThreadPool::Http, 0, None);
         }
     }

@@ -10,6 +10,7 @@ use vidalia_types::{Channel, OperatorId, decode};
 
 use super::{
     Resources,
+    cpu::ThreadPool,
     link::{Frame, Link, MIN_RETRANSMISSION_TIMEOUT_MS, Path},
 };
 use crate::{
@@ -50,7 +51,8 @@ impl Resources {
     }
 
     /// Returns when `frame` has passed the interfaces at both ends of its link.
-    /// Each of its packets, and one acknowledgment, takes `packet_ns` of CPU time at both.
+    /// Its first packet and one acknowledgment take `packet_ns` of CPU time at both, which is scaled
+    /// to the reference committee. The further packets grow with the request weight instead.
     fn reserve_interfaces(
         &mut self,
         now_ms: u64,
@@ -62,14 +64,16 @@ impl Resources {
         let transmission_ns = byte_count * 8_000 / self.hardware.megabits_per_second;
         let is_appended =
             std::mem::replace(&mut self.get_link(key).last_write_ms, now_ms) == now_ms;
-        let packet_count = frame.packet_count as u64 + 1 - 2 * u64::from(is_appended);
+        let cost_ns = 2 * u64::from(!is_appended) * packet_ns
+            + (frame.packet_count as u64 - 1) * self.hardware.packet_ns;
         let [egress_ns, ingress_ns] = [key.sender, key.receiver].map(|index| {
             let host = &mut self.hosts[index];
-            host.uncharged_packet_ns += packet_count * packet_ns;
-            transmission_ns.max(
-                packet_count * packet_ns * host.cost_percent * 10
-                    / host.cpu.get_thread_millicores(),
-            )
+            let mut millicores = 1_000;
+            if !self.hardware.has_network_core {
+                host.uncharged_packet_ns += cost_ns;
+                millicores = host.cpu.get_thread_millicores(ThreadPool::Network);
+            }
+            transmission_ns.max(cost_ns * host.cost_percent * 10 / millicores)
         });
         let extend_queue = |end_ns: &mut u64, duration_ns| {
             *end_ns = (*end_ns).max(now_ms * MILLISECOND_NS) + duration_ns;

@@ -6,9 +6,11 @@ use rand::{
 };
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
-use vidalia_types::get_fault_limit;
+use vidalia_types::{OperatorId, get_fault_limit};
 
-const ONSET_MS: u64 = 4_000;
+use crate::{FaultKind, FaultPlan, OperatorSet, hardware::REFERENCE_OPERATOR_COUNT};
+
+pub(crate) const ONSET_MS: u64 = 4_000;
 /// Each would hide the other faults of its operators, so it gets a part of them for itself.
 const EXCLUSIVE_KINDS: [&str; 7] = [
     "kill",
@@ -64,6 +66,7 @@ const SHARED_KINDS: [(&str, &[&str]); 10] = [
     ),
 ];
 
+/// Returns the fault file of the scenario `seed`.
 pub fn draw_fault_file(seed: u64, operator_count: u32, duration_ms: u64) -> Value {
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
     let faulty_count = get_fault_limit(operator_count as usize);
@@ -84,6 +87,33 @@ pub fn draw_fault_file(seed: u64, operator_count: u32, duration_ms: u64) -> Valu
         "operator_sets": {"faulty": faulty, "first_half": first_half, "second_half": second_half},
         "faults": phases.map(|interval_ms| draw_phase(rng, &faulty, interval_ms)).concat(),
     })
+}
+
+/// Returns the faults that the scenario `seed` has with 100 operators, for `operator_count` of them.
+pub(crate) fn draw_scaled_plan(seed: u64, operator_count: u16, duration_ms: u64) -> FaultPlan {
+    let drawn_count = (REFERENCE_OPERATOR_COUNT as u16).max(operator_count);
+    let file = draw_fault_file(seed, drawn_count.into(), duration_ms);
+    let mut plan = FaultPlan::parse(&file.to_string()).expect("a drawn fault file is valid");
+    let (faulty, honest): (Vec<_>, Vec<_>) = (0..drawn_count)
+        .map(OperatorId)
+        .partition(|id| plan.faults.iter().any(|fault| fault.operators.contains(id)));
+    let faulty_count = get_fault_limit(operator_count.into());
+    let honest_count = usize::from(operator_count) - faulty_count;
+    let kept_honest = (0..honest_count).map(|index| honest[index * honest.len() / honest_count]);
+    let kept = OperatorSet::from_iter(faulty.into_iter().take(faulty_count).chain(kept_honest));
+    let renumber_set = |set: &mut OperatorSet| {
+        let ids = (0..).zip(&kept).filter(|(_, id)| set.contains(id));
+        *set = ids.map(|(index, _)| OperatorId(index)).collect();
+    };
+    for fault in &mut plan.faults {
+        renumber_set(&mut fault.operators);
+        match &mut fault.kind {
+            FaultKind::Partition { peers, .. } => renumber_set(peers),
+            FaultKind::Equivocation { recipients } => recipients.iter_mut().for_each(renumber_set),
+            _ => {}
+        }
+    }
+    plan
 }
 
 fn draw_phase(rng: &mut ChaCha8Rng, faulty: &[u32], (at_ms, until_ms): (u64, u64)) -> Vec<Value> {
@@ -126,8 +156,6 @@ fn draw_phase(rng: &mut ChaCha8Rng, faulty: &[u32], (at_ms, until_ms): (u64, u64
 
 #[cfg(test)]
 mod tests {
-    use vidalia_simulator::{FaultPlan, OperatorSet};
-
     use super::*;
 
     #[test]
