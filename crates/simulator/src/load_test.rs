@@ -75,6 +75,8 @@ const INVALID_VOTES: FaultKind = FaultKind::InvalidVotes(Forgery {
     probability_per_period: 1.0,
 });
 
+const INVALID_LANE: FaultKind = FaultKind::FaultyLane(LaneMode::InvalidSignatures);
+
 fn find_conditions(name: &str) -> Option<(Hardware, Vec<LoadFault>)> {
     use LoadFault::*;
     let slow = Slow {
@@ -116,20 +118,17 @@ fn find_conditions(name: &str) -> Option<(Hardware, Vec<LoadFault>)> {
                 WithholdingMode::AllPeers,
             ))],
         ),
-        "subset-after-ban" => {
-            let kind = FaultKind::FaultyLane(LaneMode::InvalidSignatures);
-            (
-                Hardware::REFERENCE,
-                vec![
-                    Earlier {
-                        kind,
-                        at_ms: 1_000,
-                        until_ms: 8_000,
-                    },
-                    subset,
-                ],
-            )
-        }
+        "subset-after-ban" => (
+            Hardware::REFERENCE,
+            vec![
+                Earlier {
+                    kind: INVALID_LANE,
+                    at_ms: 1_000,
+                    until_ms: 8_000,
+                },
+                subset,
+            ],
+        ),
         "tunneled" | "tunneled-burst" => (Hardware::TUNNELED, vec![]),
         "tunneled-frozen" => (Hardware::TUNNELED, vec![Frozen]),
         "tunneled-compound" => (
@@ -138,10 +137,7 @@ fn find_conditions(name: &str) -> Option<(Hardware, Vec<LoadFault>)> {
         ),
         "degraded-banned" => (
             Hardware::DEGRADED,
-            vec![
-                Byzantine(FaultKind::FaultyLane(LaneMode::InvalidSignatures)),
-                Equivocation,
-            ],
+            vec![Byzantine(INVALID_LANE), Equivocation],
         ),
         "standard" => (Hardware::STANDARD, vec![]),
         "standard-loss" => (Hardware::STANDARD_DEGRADED, vec![]),
