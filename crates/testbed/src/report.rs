@@ -24,6 +24,7 @@ pub struct Distribution {
     pub p50: u64,
     pub p90: u64,
     pub p99: u64,
+    pub p999: u64,
     pub max: u64,
     pub sample_count: usize,
 }
@@ -31,15 +32,16 @@ pub struct Distribution {
 impl Distribution {
     pub fn from_samples(mut samples: Vec<u64>) -> Self {
         samples.sort_unstable();
-        let get_percentile = |percent: usize| {
-            let rank = (samples.len() * percent).div_ceil(100);
+        let get_percentile = |per_mille: usize| {
+            let rank = (samples.len() * per_mille).div_ceil(1_000);
             rank.checked_sub(1).map_or(0, |index| samples[index])
         };
         Self {
-            p50: get_percentile(50),
-            p90: get_percentile(90),
-            p99: get_percentile(99),
-            max: get_percentile(100),
+            p50: get_percentile(500),
+            p90: get_percentile(900),
+            p99: get_percentile(990),
+            p999: get_percentile(999),
+            max: get_percentile(1_000),
             sample_count: samples.len(),
         }
     }
@@ -485,6 +487,15 @@ mod tests {
             timeout_ms: 20_000,
         }
         .build_report()
+    }
+
+    #[test]
+    fn compute_nearest_rank_percentiles() {
+        let actual = Distribution::from_samples((1..=2_001).rev().collect());
+        assert_eq!(
+            [actual.p50, actual.p90, actual.p99, actual.p999, actual.max],
+            [1_001, 1_801, 1_981, 1_999, 2_001]
+        );
     }
 
     #[test]
