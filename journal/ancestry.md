@@ -42,7 +42,8 @@ snapshot, and a lost fork below the base halted a newcomer.
   A snapshot that `f + 1` members have below their handover now needs no bound. Taking the next committee from `f + 1` reports was rejected: so few former members could then forge blocks.
 - That needed `f + 1` members of the previous committee. In seed 30008425 only one was left, and a returning member whose next blocks were pruned waited for ever.
   A claim now carries the handover, which confirms a snapshot of the same epoch and restart number. A later number does not, because that restart may have lost the snapshot.
-  The model has no snapshots, so this rule rests on the handover's invariant and on `confirm_snapshot_by_the_handover_after_removed_members_have_left`.
+  The search of the handover checks it with the snapshot of the final block's parent, and refutes a confirmation by the commit or by a later number.
+  The search of the ancestry could not: it signs a handover in one step, so its signers can endorse a loss afterwards.
 - A charge of 1 MiB for each path delayed the following download in the simulator by 1 s, and failed a test's limit of 5 s. It is now 16 KiB for each level.
 - The first search combined two documents with a switch and let each report expire alone. It did not finish in 200 s.
 

@@ -7,7 +7,7 @@
 //! Invariant: an operator accepts no abandoned block of a restart that `f + 1` honest members had
 //! applied before they reported. That includes each restart under which a quorum has voted.
 
-use vidalia_types::{Committee, Epoch, OperatorId, RestartId, Round, get_fault_limit};
+use vidalia_types::{Committee, Epoch, OperatorId, RestartId, Round, VoteData, get_fault_limit};
 
 use crate::{ChainGuard, ChainReport, SignedBlock};
 
@@ -23,6 +23,13 @@ impl RestartBound {
     pub fn contains_id(self, id: RestartId) -> bool {
         self.min_id <= id && id.epoch <= self.committee_epoch
     }
+}
+
+/// Returns whether a certificate of `vote` by the committee of `epoch` confirms a snapshot of consensus
+/// epoch `snapshot_id`. The final block of a handover descends from every signed block of its own
+/// consensus epoch, and no restart abandons it. That of a later restart number may follow a loss.
+pub fn is_snapshot_confirmation(vote: &VoteData, epoch: Epoch, snapshot_id: RestartId) -> bool {
+    vote.is_handover() && vote.get_restart_id(epoch) == snapshot_id
 }
 
 impl SignedBlock {

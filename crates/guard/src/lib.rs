@@ -19,7 +19,7 @@ mod signed_block;
 mod witness;
 mod witness_poll;
 
-pub use ancestry::RestartBound;
+pub use ancestry::{RestartBound, is_snapshot_confirmation};
 pub use chain_guard::{ChainGuard, EndorsedRestart};
 pub use chain_reports::ChainReport;
 pub use serving_state::{

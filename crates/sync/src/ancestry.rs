@@ -5,11 +5,12 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_consensus::verify_certificate;
-use vidalia_guard::RestartBound;
+use vidalia_guard::{RestartBound, is_snapshot_confirmation};
 use vidalia_ledger::Manifest;
 use vidalia_storage::{LogReader, StorageResult, ignore_corruption};
 use vidalia_types::{
-    BlockHash, BlockRecord, Height, OperatorId, QuorumCertificate, RestartId, StateRoot, encode,
+    BlockHash, BlockRecord, Height, OperatorId, QuorumCertificate, RegistryId, RestartId,
+    StateRoot, encode,
 };
 
 use crate::{
@@ -146,7 +147,9 @@ impl AncestryCheck {
             return Some(true);
         }
         if bound.is_none() {
-            return self.poll_handover(context, manifest, id).then_some(true);
+            return self
+                .poll_handover(context, &manifest.summary.registry_id, id)
+                .then_some(true);
         }
         // After the loss of most disks, the only copy of the data must suffice.
         let is_only_copy =
@@ -154,18 +157,20 @@ impl AncestryCheck {
         (is_only_copy || claims.is_finished(context, SURVEY_WAIT_MS)).then_some(is_only_copy)
     }
 
-    /// Returns whether a claim has a valid handover of consensus epoch `id`. Its final block descends
-    /// from every signed block of `id`. That of a later restart number may follow a loss.
-    fn poll_handover(&mut self, context: &Context, manifest: &Manifest, id: RestartId) -> bool {
+    /// Returns whether a claim has a valid handover of consensus epoch `id`.
+    fn poll_handover(
+        &mut self,
+        context: &Context,
+        registry_id: &RegistryId,
+        id: RestartId,
+    ) -> bool {
         let (scheme, committee) = (&*context.verifier.scheme, context.committee);
-        let registry_id = &manifest.summary.registry_id;
         let mut responses =
             (self.claims.iter()).flat_map(|claims| claims.responses.iterate_values());
         self.has_handover = self.has_handover
             || responses.any(|(member, claims)| {
                 (claims.first().and_then(|claim| claim.handover)).is_some_and(|handover| {
-                    handover.data.is_handover()
-                        && handover.data.get_restart_id(committee.epoch) == id
+                    is_snapshot_confirmation(&handover.data, committee.epoch, id)
                         && self.checked_members.insert(member)
                         && verify_certificate(scheme, committee, registry_id, &handover)
                 })
@@ -196,5 +201,92 @@ impl AncestryCheck {
         });
         (proof.is_some() || proofs.is_finished(context, SURVEY_WAIT_MS))
             .then_some(proof.map(|proof| proof.record))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use vidalia_consensus::{CONSENSUS_DST, Statement};
+    use vidalia_crypto::{Bls, SignatureScheme};
+    use vidalia_governance::testing::{derive_genesis, derive_group_secret, derive_vote_key};
+    use vidalia_types::{Committee, Epoch, Handover, Multisignature, Queue, Round, View, VoteData};
+
+    use super::*;
+    use crate::{offers::CheckpointVerifier, worker::Worker};
+
+    const EPOCH: Epoch = Epoch(2);
+
+    fn build_handover(number: u16) -> VoteData {
+        let id = RestartId {
+            epoch: EPOCH,
+            number,
+        };
+        let (height, hash) = (Height(9), BlockHash([1; 32]));
+        Handover { id, height, hash }.build_vote()
+    }
+
+    /// Returns whether one claim with a quorum's certificate of `data` confirms a snapshot of `id`.
+    fn is_confirmed_by(data: VoteData, id: RestartId) -> bool {
+        let registry_id = RegistryId::default();
+        let message = Statement::Vote(data).build_message(&registry_id, EPOCH);
+        let signatures = [1, 2, 3].map(|signer| {
+            Bls.sign(
+                &derive_vote_key(OperatorId(signer)),
+                CONSENSUS_DST,
+                &message,
+            )
+        });
+        let votes = Multisignature {
+            signers: 0b1110,
+            signature: Bls.aggregate(&signatures).unwrap(),
+        };
+        let claim = StateClaim {
+            root: None,
+            reached_id: RestartId::from_epoch(EPOCH.get_next()),
+            handover: Some(QuorumCertificate { data, votes }),
+        };
+        let (operator, group_key) = (OperatorId(0), derive_group_secret().get_public_key());
+        let context = Context {
+            now_ms: 0,
+            operator,
+            committee: &Committee {
+                epoch: EPOCH,
+                members: derive_genesis(4).operators,
+            },
+            former_source: None,
+            verifier: &CheckpointVerifier::new(Arc::new(Bls), &group_key).unwrap(),
+            worker: &mut Worker::new(Queue::Transfer, operator, [0; 32]),
+        };
+        let item = Item::StateClaim(Height(5));
+        let mut check = AncestryCheck {
+            claims: Some(Survey::new(&context, item)),
+            ..AncestryCheck::default()
+        };
+        check.handle_response(OperatorId(1), item, &encode(&vec![claim]));
+        check.poll_handover(&context, &registry_id, id)
+    }
+
+    #[test]
+    fn confirm_snapshot_only_by_a_handover_of_its_own_epoch_and_restart_number() {
+        let id = RestartId {
+            epoch: EPOCH,
+            number: 1,
+        };
+        let verdicts = [0, 1, 2].map(|number| is_confirmed_by(build_handover(number), id));
+        assert_eq!(verdicts, [false, true, false]);
+        let earlier_id = RestartId {
+            epoch: Epoch(1),
+            ..id
+        };
+        assert!(!is_confirmed_by(build_handover(1), earlier_id));
+        let round = Round {
+            view: View(1 << 48),
+            index: 1,
+        };
+        let commit = VoteData::from_last_block(round, Height(9), BlockHash([1; 32]));
+        assert_eq!(commit.get_restart_id(EPOCH), id);
+        assert!(!is_confirmed_by(commit, id));
     }
 }

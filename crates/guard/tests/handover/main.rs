@@ -3,13 +3,14 @@
 //! A final block has committed. The Byzantine member shows that commit at any time, and signs
 //! everything, so a quorum is any two honest members. Documents keep or abandon the block in any
 //! order. The next committee signs once a handover exists, and erases its shares once a block follows
-//! a restart block. `docs/simulator.md` lists the bounds.
+//! a restart block. A declared loss also abandons the snapshot of the final block's parent.
+//! `docs/simulator.md` lists the bounds.
 
 mod member;
 
 use std::{cell::RefCell, collections::BTreeMap};
 
-use member::{Document, Event, Member};
+use member::{Document, Event, Member, is_snapshot_confirmed};
 use vidalia_model_check::{Counterexample, search_graph};
 
 const HONEST_COUNT: usize = 3;
@@ -41,6 +42,10 @@ enum Mutation {
     CancelAtRestartBlock,
     /// A member that has recorded the final block applies no document that abandons it.
     NeverReplaceFinalBlock,
+    /// The commit of the final block confirms a snapshot.
+    CommitConfirmsSnapshot,
+    /// A handover confirms a snapshot of an earlier restart number.
+    LaterHandoverConfirmsSnapshot,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +54,8 @@ enum Violation {
     Fork,
     /// The next committee takes over after it has erased its shares.
     LostKey,
+    /// A certificate confirms a snapshot that the latest complete document declares lost.
+    LostSnapshotConfirmed,
     /// The honest members cannot resume without the Byzantine one.
     Halt,
 }
@@ -172,6 +179,19 @@ impl<'a> Search<'a> {
             .is_some_and(|member| (member.handovers | member.votes) >> number == 1)
     }
 
+    fn is_lost_snapshot_confirmed(&self, state: &State) -> bool {
+        let complete = self.find_quorum_bits(state, |member| member.endorsements);
+        let latest = list_documents(1..=self.model.document_count)
+            .filter(|document| complete & document.get_bit() != 0)
+            .max();
+        // A chain that has continued after a restart block can end in another final block.
+        let handover_bits = self.find_quorum_bits(state, |member| member.handovers)
+            | self.find_quorum_bits(state, |member| member.votes);
+        self.model.has_loss
+            && latest.is_some_and(|document| !document.is_base_final)
+            && is_snapshot_confirmed(self.model, handover_bits)
+    }
+
     fn find_violation(
         &self,
         state: &State,
@@ -198,6 +218,10 @@ impl<'a> Search<'a> {
             && mutation == Some(Mutation::CancelAtRestartBlock)
         {
             Some(Violation::LostKey)
+        } else if mutation != Some(Mutation::LossOverridesFinalBlock)
+            && self.is_lost_snapshot_confirmed(state)
+        {
+            Some(Violation::LostSnapshotConfirmed)
         } else if mutation.is_none_or(|mutation| mutation == Mutation::NeverReplaceFinalBlock)
             && (members.iter().any(|member| member.is_stuck())
                 || !state
@@ -243,7 +267,7 @@ fn check_that_one_committee_signs_and_the_honest_members_can_resume() {
 }
 
 #[test]
-fn check_that_one_committee_signs_after_declared_losses() {
+fn check_that_one_committee_signs_and_no_lost_snapshot_is_confirmed() {
     check_rules(3, true);
 }
 
@@ -262,10 +286,16 @@ fn refute_each_weakened_handover_rule() {
         (AbandonRestartBlock, Violation::Fork),
         (CancelAtRestartBlock, Violation::LostKey),
         (NeverReplaceFinalBlock, Violation::Halt),
+        (CommitConfirmsSnapshot, Violation::LostSnapshotConfirmed),
+        (
+            LaterHandoverConfirmsSnapshot,
+            Violation::LostSnapshotConfirmed,
+        ),
     ] {
         let model = Model {
             document_count: 3,
-            has_loss: mutation == LossOverridesFinalBlock,
+            has_loss: mutation == LossOverridesFinalBlock
+                || expected == Violation::LostSnapshotConfirmed,
             mutation: Some(mutation),
         };
         let counterexample = search_states(&model).expect_err(&format!("{mutation:?}"));

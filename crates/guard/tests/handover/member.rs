@@ -1,9 +1,11 @@
 //! One honest member: the production `ChainGuard`, the chain in its log, and what it has released.
 
-use vidalia_guard::{ChainGuard, EndorsedRestart, Restriction, SignedBlock};
+use vidalia_guard::{
+    ChainGuard, EndorsedRestart, Restriction, SignedBlock, is_snapshot_confirmation,
+};
 use vidalia_types::{
-    Block, BlockHash, ChainPosition, Epoch, Exclusions, Height, Period, QuorumCertificate,
-    RestartDocument, RestartId, Round, View, VoteData, limits::PERIOD_MS,
+    Block, BlockHash, ChainPosition, Epoch, Exclusions, Handover, Height, Period,
+    QuorumCertificate, RestartDocument, RestartId, Round, View, VoteData, limits::PERIOD_MS,
 };
 
 use crate::{Model, Mutation};
@@ -80,6 +82,37 @@ pub struct Member {
     pub votes: u16,
 }
 
+fn build_final_commit(number: u16) -> VoteData {
+    let view = View(u64::from(number) << 48);
+    VoteData::from_last_block(Round { view, index: 1 }, FINAL_HEIGHT, FINAL_HASH)
+}
+
+/// Returns whether the commit of the final block, or a handover whose restart number is a bit of
+/// `handover_bits`, confirms the snapshot of that block's parent.
+pub fn is_snapshot_confirmed(model: &Model, handover_bits: u16) -> bool {
+    let build_id = |number| RestartId {
+        epoch: EPOCH,
+        number,
+    };
+    let build_handover = |number| {
+        let (id, height, hash) = (build_id(number), FINAL_HEIGHT, FINAL_HASH);
+        Handover { id, height, hash }.build_vote()
+    };
+    let commit = match model.mutation {
+        Some(Mutation::CommitConfirmsSnapshot) => build_handover(0),
+        _ => build_final_commit(0),
+    };
+    let numbers = (0..=model.document_count).filter(|number| handover_bits >> number & 1 == 1);
+    let mut votes = numbers.map(build_handover).chain([commit]);
+    votes.any(|vote| {
+        let snapshot_id = match model.mutation {
+            Some(Mutation::LaterHandoverConfirmsSnapshot) => vote.get_restart_id(EPOCH),
+            _ => build_id(0),
+        };
+        is_snapshot_confirmation(&vote, EPOCH, snapshot_id)
+    })
+}
+
 /// Returns the record of the final block for its commit under restart `number`.
 fn build_final_record(number: u16) -> SignedBlock {
     let block = Block {
@@ -89,9 +122,8 @@ fn build_final_record(number: u16) -> SignedBlock {
         epoch: EPOCH,
         ..RestartDocument::default().build_block()
     };
-    let view = View(u64::from(number) << 48);
     let commit = QuorumCertificate {
-        data: VoteData::from_last_block(Round { view, index: 1 }, FINAL_HEIGHT, FINAL_HASH),
+        data: build_final_commit(number),
         ..QuorumCertificate::default()
     };
     SignedBlock::from_final_commit(&block, &commit)
