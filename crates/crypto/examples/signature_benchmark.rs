@@ -49,12 +49,8 @@ fn time_request_signatures(rng: &mut StdRng) {
             verify_signature(key, REQUEST_NAMESPACE, message, signature)
         })
     });
-    let cases = [4, 16, 64, 256, 1_024].map(|size| {
-        [
-            (size, BatchBackend::Commonware),
-            (size, BatchBackend::Zebra),
-        ]
-    });
+    let cases =
+        [4, 16, 64, 256, 1_024].map(|size| BatchBackend::ALL.map(|backend| (size, backend)));
     for (batch_size, backend) in cases.concat() {
         report_time(
             &format!("Ed25519 verify in batches of {batch_size}, {backend:?}"),

@@ -62,6 +62,15 @@ impl fmt::Debug for SigningKey {
     }
 }
 
+/// One signature of a `SignatureBatch`.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct BatchItem {
+    pub(crate) key: PublicKey,
+    pub namespace: &'static [u8],
+    pub(crate) message: [u8; 32],
+    pub(crate) signature: Signature,
+}
+
 /// Returns whether `signature` is a signature by `key` on `message` in `namespace`.
 #[must_use]
 pub fn verify_signature(

@@ -6,6 +6,8 @@
     clippy::unwrap_used
 )]
 
+#[cfg(target_arch = "x86_64")]
+mod avx2;
 mod bls;
 mod bls_keys;
 pub mod curve;

@@ -7,39 +7,37 @@ use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
 use vidalia_types::{PublicKey, Signature};
 
-use crate::{ed25519::import_bytes, verify_signature};
+use crate::{BatchItem, ed25519::import_bytes, verify_signature};
 
 /// Batch size at which the batch equation costs about as much as single verification.
 const MIN_BATCH_SIZE: usize = 4;
 
-/// A library that evaluates the batch equation. Both run on every CPU and give the same verdicts.
+/// Batch size from which `BatchBackend::Avx2` is faster than `BatchBackend::Zebra`.
+const MIN_AVX2_BATCH_SIZE: usize = 16;
+
+/// An implementation of the batch equation. All give the same verdicts on every CPU.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BatchBackend {
     /// `commonware-cryptography-curve25519`, with AVX-512 IFMA, NEON or portable code. Its authors
     /// mark it as alpha.
     Commonware,
-    /// `ed25519-zebra`, whose AVX2 code is faster than the other's portable code.
+    /// `ed25519-zebra`, whose cost for each batch is lowest without IFMA.
     Zebra,
+    /// This crate's code for four points at a time. It falls back to `Zebra` without AVX2.
+    Avx2,
 }
 
 impl BatchBackend {
-    /// Returns the faster backend for this CPU; see `journal/request-signatures.md`.
+    pub const ALL: [Self; 3] = [Self::Commonware, Self::Zebra, Self::Avx2];
+
+    /// Returns the fastest backend for large batches on this CPU; see `journal/request-signatures.md`.
     pub fn select_for_cpu() -> Self {
         #[cfg(target_arch = "x86_64")]
         if !is_x86_feature_detected!("avx512ifma") {
-            return Self::Zebra;
+            return Self::Avx2;
         }
         Self::Commonware
     }
-}
-
-/// One signature of a `SignatureBatch`.
-#[derive(Clone, PartialEq, Eq, Hash)]
-pub struct BatchItem {
-    key: PublicKey,
-    pub namespace: &'static [u8],
-    message: [u8; 32],
-    signature: Signature,
 }
 
 /// Signatures that are verified together, several times faster than one at a time.
@@ -86,7 +84,11 @@ impl SignatureBatch {
     /// can predict `secret_seed` can make an invalid batch pass.
     #[must_use]
     pub fn verify(self, secret_seed: [u8; 32]) -> bool {
-        self.verify_with(BatchBackend::select_for_cpu(), secret_seed)
+        let backend = match BatchBackend::select_for_cpu() {
+            BatchBackend::Avx2 if self.len() < MIN_AVX2_BATCH_SIZE => BatchBackend::Zebra,
+            backend => backend,
+        };
+        self.verify_with(backend, secret_seed)
     }
 
     /// Like `verify`, with the given `backend`.
@@ -100,6 +102,7 @@ impl SignatureBatch {
         let rng = ChaCha20Rng::from_seed(secret_seed);
         match backend {
             BatchBackend::Commonware => verify_with_commonware(&self.0, rng),
+            BatchBackend::Avx2 => verify_with_avx2(&self.0, rng),
             BatchBackend::Zebra => verify_with_zebra(&self.0, rng),
         }
     }
@@ -120,6 +123,14 @@ fn verify_with_commonware(items: &[BatchItem], mut rng: ChaCha20Rng) -> bool {
         },
         &Sequential,
     )
+}
+
+fn verify_with_avx2(items: &[BatchItem], rng: ChaCha20Rng) -> bool {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(is_valid) = crate::avx2::try_verify_batch(items, &mut rng.clone()) {
+        return is_valid;
+    }
+    verify_with_zebra(items, rng)
 }
 
 fn verify_with_zebra(items: &[BatchItem], rng: ChaCha20Rng) -> bool {

@@ -10,7 +10,6 @@ use vidalia_types::*;
 
 const NAMESPACE: &[u8] = b"namespace";
 const MESSAGE: [u8; 32] = [7; 32];
-const BACKENDS: [BatchBackend; 2] = [BatchBackend::Commonware, BatchBackend::Zebra];
 
 fn build_signed_bytes() -> Vec<u8> {
     [&[NAMESPACE.len() as u8], NAMESPACE, &MESSAGE].concat()
@@ -41,7 +40,7 @@ fn get_agreed_verdict(key: [u8; 32], signature: [u8; 64], rng: &mut StdRng) -> b
             };
             batch.add(&key, NAMESPACE, &MESSAGE, &signature);
         }
-        for backend in BACKENDS {
+        for backend in BatchBackend::ALL {
             assert_eq!(
                 batch.verify_with(backend, rng.random()),
                 expected,
@@ -165,10 +164,56 @@ fn refuse_batch_with_cancelling_signatures() {
         );
     }
     assert_eq!(
-        BACKENDS.map(|backend| batch.verify_with(backend, [1; 32])),
-        [false; 2]
+        BatchBackend::ALL.map(|backend| batch.verify_with(backend, [1; 32])),
+        [false; 3]
     );
     assert!(SignatureBatch::new().verify([1; 32]));
+}
+
+#[test]
+fn agree_on_unreduced_and_off_curve_encodings() {
+    let rng = &mut StdRng::seed_from_u64(5);
+    let identity = EIGHT_TORSION[0].compress().0;
+    let mut accepted_count = 0;
+    for y in 0..19 {
+        let (mut reduced, mut unreduced) = ([0; 32], [0xff; 32]);
+        (reduced[0], unreduced[0]) = (y, 0xed + y);
+        for mut encoding in [reduced, unreduced].repeat(2) {
+            encoding[31] ^= u8::from(rng.random::<bool>()) << 7;
+            for (key, commitment) in [(encoding, identity), (identity, encoding)] {
+                let signature = join_signature(commitment, [0; 32]);
+                accepted_count += usize::from(get_agreed_verdict(key, signature, rng));
+            }
+        }
+    }
+    // Only the points with a `y` of 0 or 1 have small order.
+    assert_eq!(accepted_count, 2 * 8);
+}
+
+#[test]
+fn find_one_altered_signature_in_large_batches_with_repeated_keys() {
+    let rng = &mut StdRng::seed_from_u64(6);
+    for (batch_size, key_count) in [(16, 1), (61, 7), (250, 250), (700, 40), (2_500, 2_000)] {
+        let keys = Vec::from_iter((0..key_count).map(|_| SigningKey::generate(rng)));
+        let items = Vec::from_iter((0..batch_size).map(|_| {
+            let (key, message) = (
+                &keys[rng.random_range(0..key_count)],
+                rng.random::<[u8; 32]>(),
+            );
+            (key.get_public_key(), message, key.sign(NAMESPACE, &message))
+        }));
+        for altered_index in [None, Some(0), Some(rng.random_range(0..batch_size))] {
+            let mut batch = SignatureBatch::new();
+            for (index, (key, mut message, signature)) in items.iter().copied().enumerate() {
+                message[0] ^= u8::from(altered_index == Some(index));
+                batch.add(&key, NAMESPACE, &message, &signature);
+            }
+            let verdicts =
+                BatchBackend::ALL.map(|backend| batch.verify_with(backend, rng.random()));
+            assert_eq!(verdicts, [altered_index.is_none(); 3], "{batch_size}");
+            assert_eq!(batch.verify(rng.random()), altered_index.is_none());
+        }
+    }
 }
 
 #[test]

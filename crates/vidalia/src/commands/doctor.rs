@@ -468,7 +468,9 @@ fn check_cpu(
         (true, BatchBackend::Commonware) => {
             "; add cores, or this operator falls behind at that rate"
         }
-        (true, BatchBackend::Zebra) => "; add cores, or use a processor with AVX-512 IFMA",
+        (true, BatchBackend::Zebra | BatchBackend::Avx2) => {
+            "; add cores, or use a processor with AVX-512 IFMA"
+        }
     };
     let description = format!(
         "about {rate} transfers/s with cpu_count {cpu_count} ({:.1} us a signature, {:.0} ns a tree \

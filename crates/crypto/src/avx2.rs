@@ -1,0 +1,93 @@
+//! The batch equation of ZIP 215 with AVX2, for processors without AVX-512 IFMA.
+//!
+//! Every input is public, so nothing here runs in constant time. The `unsafe` code is the call after the
+//! detection of AVX2, and two instructions in `field`. `journal/request-signatures.md` has the gain over
+//! libraries.
+
+mod field;
+mod multiscalar;
+mod point;
+#[cfg(test)]
+mod tests;
+
+use curve25519_dalek::{Scalar, constants::ED25519_BASEPOINT_COMPRESSED};
+use rand::RngExt;
+use rand_core::CryptoRng;
+use sha2::{Digest, Sha512};
+
+use self::{
+    multiscalar::{Windows, sum_multiples},
+    point::decompress_points,
+};
+use crate::ed25519::BatchItem;
+
+/// Returns whether all `items` are valid, or `None` if the processor lacks AVX2.
+#[allow(unsafe_code)]
+pub fn try_verify_batch(items: &[BatchItem], rng: &mut impl CryptoRng) -> Option<bool> {
+    // SAFETY: the function needs only AVX2, which the condition detects.
+    is_x86_feature_detected!("avx2").then(|| unsafe { verify_batch(items, rng) })
+}
+
+/// Checks `8 * (sum(z * R) + sum(z * h * A) - sum(z * S) * B) = 0`, where each signature `(R, S)` has
+/// the key `A`, the challenge `h` and a coefficient `z` drawn from 2^128 values.
+#[target_feature(enable = "avx2")]
+fn verify_batch(items: &[BatchItem], rng: &mut impl CryptoRng) -> bool {
+    // Signatures by one key share its term.
+    let mut sorted = Vec::from_iter(items);
+    sorted.sort_unstable_by_key(|item| &item.key.0);
+    let groups = Vec::from_iter(sorted.chunk_by(|left, right| left.key == right.key));
+
+    // The commitments `R` come first. Only the keys and `B` have scalars of more than 128 bits.
+    let point_count = items.len() + groups.len() + 1;
+    let low_windows = Windows::select_for(point_count);
+    let high_windows = Windows::select_for(groups.len() + 1);
+    let low_bias = Scalar::from(low_windows.get_bias());
+    let mut encodings = Vec::with_capacity(point_count);
+    let mut low_scalars = Vec::with_capacity(point_count);
+    let mut key_terms = Vec::with_capacity(groups.len() + 1);
+    let mut response_sum = Scalar::ZERO;
+    for group in groups {
+        let mut key_scalar = Scalar::ZERO;
+        for item in group {
+            let [commitment, response]: [[u8; 32]; 2] = zerocopy::transmute!(item.signature.0);
+            let Some(response) = Scalar::from_canonical_bytes(response).into_option() else {
+                return false;
+            };
+            let biased_coefficient: u128 = rng.random();
+            let coefficient = Scalar::from(biased_coefficient) - low_bias;
+            key_scalar += coefficient * compute_challenge(item, &commitment);
+            response_sum += coefficient * response;
+            encodings.push(commitment);
+            low_scalars.push(biased_coefficient);
+        }
+        key_terms.push((group[0].key.0, key_scalar));
+    }
+    key_terms.push((ED25519_BASEPOINT_COMPRESSED.0, -response_sum));
+
+    let mut high_scalars = Vec::with_capacity(key_terms.len());
+    let biases = [low_windows.get_bias(), high_windows.get_bias()];
+    for (encoding, scalar) in key_terms {
+        // The scalar is below 2^253, and the high bias below 2^127 + 2^126, so the sum fits 256 bits.
+        let [low, high]: [u128; 2] = zerocopy::transmute!(scalar.to_bytes());
+        let (low, carry) = low.overflowing_add(biases[0]);
+        encodings.push(encoding);
+        low_scalars.push(low);
+        high_scalars.push(high + biases[1] + u128::from(carry));
+    }
+    decompress_points(&encodings).is_some_and(|points| {
+        let high = sum_multiples(None, &points[items.len()..], &high_scalars, high_windows);
+        let mut sum = sum_multiples(Some(high), &points, &low_scalars, low_windows);
+        sum.double_repeatedly(3);
+        sum.is_identity()[0]
+    })
+}
+
+fn compute_challenge(item: &BatchItem, commitment: &[u8; 32]) -> Scalar {
+    let hasher = Sha512::new()
+        .chain_update(commitment)
+        .chain_update(item.key.0)
+        .chain_update([item.namespace.len() as u8])
+        .chain_update(item.namespace)
+        .chain_update(item.message);
+    Scalar::from_bytes_mod_order_wide(&hasher.finalize().into())
+}

@@ -1,0 +1,253 @@
+//! Four points of edwards25519, one in each lane.
+//!
+//! The formulas are those of Hisil, Wong, Carter and Dawson for `a = -1`. They are complete on this
+//! curve, so equal points, the identity and points of small order need no special case. Comments
+//! give the magnitudes that `field` defines.
+
+use std::arch::x86_64::*;
+
+use zerocopy::transmute;
+
+use super::field::{
+    FieldVector, LANE_COUNT, LIMB_COUNT, Limbs, Mask, raise_to_root_exponent, split_limbs, unroll,
+};
+
+/// `d = -121665 / 121666`.
+const CURVE_D: FieldVector = FieldVector::from_limbs(
+    [[
+        56195235, 13857412, 51736253, 6949390, 114729, 24766616, 60832955, 30306712, 48412415,
+        21499315,
+    ]; LANE_COUNT],
+);
+/// `2^((p - 1) / 4)`, whose square is -1.
+const ROOT_OF_MINUS_ONE: FieldVector = FieldVector::from_limbs(
+    [[
+        34513072, 25610706, 9377949, 3500415, 12389472, 33281959, 41962654, 31548777, 326685,
+        11406482,
+    ]; LANE_COUNT],
+);
+/// Points that are decompressed together.
+const DECOMPRESSION_WIDTH: usize = 2 * LANE_COUNT;
+
+/// One affine point, prepared for additions.
+pub struct AffinePoint {
+    y_plus_x: Limbs,
+    y_minus_x: Limbs,
+    two_d_xy: Limbs,
+}
+
+/// Returns the points of `encodings`, or `None` if one is not on the curve. As ZIP 215 requires, `y`
+/// need not be reduced, and `x = 0` may have either sign.
+#[target_feature(enable = "avx2")]
+pub fn decompress_points(encodings: &[[u8; 32]]) -> Option<Vec<AffinePoint>> {
+    let mut points = Vec::with_capacity(encodings.len() + DECOMPRESSION_WIDTH);
+    for chunk in encodings.chunks(DECOMPRESSION_WIDTH) {
+        let mut padded = [chunk[0]; DECOMPRESSION_WIDTH];
+        padded[..chunk.len()].copy_from_slice(chunk);
+        let groups: [[[u8; 32]; LANE_COUNT]; 2] = transmute!(padded);
+        let equations = groups.map(|group| CurveEquation::new(&group));
+        let powers = raise_to_root_exponent(
+            &(equations.each_ref()).map(|side| side.numerator.multiply(&side.denominator)),
+        );
+        for (equation, power) in equations.iter().zip(&powers) {
+            points.extend(equation.solve(power)?);
+        }
+    }
+    points.truncate(encodings.len());
+    Some(points)
+}
+
+/// `x^2 = numerator / denominator` for four encodings. The denominator is never zero.
+struct CurveEquation {
+    y: FieldVector,
+    is_x_odd: [bool; LANE_COUNT],
+    numerator: FieldVector,
+    denominator: FieldVector,
+}
+
+impl CurveEquation {
+    #[target_feature(enable = "avx2")]
+    fn new(encodings: &[[u8; 32]; LANE_COUNT]) -> Self {
+        let y = FieldVector::from_limbs(encodings.each_ref().map(split_limbs));
+        let y_squared = y.square();
+        Self {
+            y,
+            is_x_odd: encodings.map(|encoding| encoding[31] >> 7 == 1),
+            numerator: y_squared.subtract(&FieldVector::ONE), // 3
+            denominator: y_squared.multiply(&CURVE_D).add(&FieldVector::ONE), // 2
+        }
+    }
+
+    /// `power` is `(numerator * denominator)^((p - 5) / 8)`.
+    #[target_feature(enable = "avx2")]
+    fn solve(&self, power: &FieldVector) -> Option<[AffinePoint; LANE_COUNT]> {
+        let candidate = self.numerator.multiply(power);
+        let actual = candidate.square().multiply(&self.denominator);
+        let is_root = self.numerator.subtract(&actual).is_zero();
+        let is_root_of_negation = self.numerator.add(&actual).is_zero();
+        if !(0..LANE_COUNT).all(|lane| is_root[lane] || is_root_of_negation[lane]) {
+            return None;
+        }
+        let root = (candidate.multiply(&ROOT_OF_MINUS_ONE))
+            .replace_lanes(Mask::from_flags(is_root), &candidate);
+        let is_odd = root.is_odd();
+        let has_other_sign = std::array::from_fn(|lane| is_odd[lane] != self.is_x_odd[lane]);
+        let negation = FieldVector::ZERO.subtract(&root).reduce();
+        let x = root.replace_lanes(Mask::from_flags(has_other_sign), &negation);
+        let (y_plus_x, y_minus_x) = (self.y.add(&x), self.y.subtract(&x)); // 2, 3
+        let two_d_xy = x.add(&x).multiply(&self.y).multiply(&CURVE_D);
+        Some(std::array::from_fn(|lane| AffinePoint {
+            y_plus_x: y_plus_x.get_limbs(lane),
+            y_minus_x: y_minus_x.get_limbs(lane),
+            two_d_xy: two_d_xy.get_limbs(lane),
+        }))
+    }
+}
+
+/// One point in extended coordinates, with 32 bits for each limb.
+#[derive(Clone, Copy)]
+pub struct PackedPoint([__m256i; 5]);
+
+impl PackedPoint {
+    pub const IDENTITY: Self = {
+        let mut coordinates = [[0_u32; LIMB_COUNT]; 4];
+        (coordinates[1][0], coordinates[2][0]) = (1, 1);
+        Self(transmute!(coordinates))
+    };
+}
+
+/// Transposes a matrix of 64-bit words.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn transpose_words([first, second, third, fourth]: [__m256i; 4]) -> [__m256i; 4] {
+    let lows = [
+        _mm256_permute2x128_si256::<0x20>(first, third),
+        _mm256_permute2x128_si256::<0x20>(second, fourth),
+    ];
+    let highs = [
+        _mm256_permute2x128_si256::<0x31>(first, third),
+        _mm256_permute2x128_si256::<0x31>(second, fourth),
+    ];
+    [
+        _mm256_unpacklo_epi64(lows[0], lows[1]),
+        _mm256_unpackhi_epi64(lows[0], lows[1]),
+        _mm256_unpacklo_epi64(highs[0], highs[1]),
+        _mm256_unpackhi_epi64(highs[0], highs[1]),
+    ]
+}
+
+/// The extended coordinates `X`, `Y`, `Z` and `T`, of magnitude 1.
+#[derive(Clone, Copy)]
+pub struct PointVector([FieldVector; 4]);
+
+impl PointVector {
+    pub const IDENTITY: Self = Self([
+        FieldVector::ZERO,
+        FieldVector::ONE,
+        FieldVector::ONE,
+        FieldVector::ZERO,
+    ]);
+
+    #[inline(never)]
+    #[target_feature(enable = "avx2")]
+    pub fn load_points(&mut self, [first, second, third, fourth]: [&PackedPoint; LANE_COUNT]) {
+        unroll!(ROW in [0, 1, 2, 3, 4] {
+            let pairs = transpose_words([first.0[ROW], second.0[ROW], third.0[ROW], fourth.0[ROW]]);
+            unroll!(COLUMN in [0, 1, 2, 3] {
+                let (index, pair) = (8 * ROW + 2 * COLUMN, pairs[COLUMN]);
+                let limbs = &mut self.0[index / LIMB_COUNT].0[index % LIMB_COUNT..];
+                limbs[0] = _mm256_and_si256(pair, _mm256_set1_epi64x(0xffff_ffff));
+                limbs[1] = _mm256_srli_epi64::<32>(pair);
+            });
+        });
+    }
+
+    #[inline(never)]
+    #[target_feature(enable = "avx2")]
+    pub fn store_points(&self, points: [&mut PackedPoint; LANE_COUNT]) {
+        unroll!(ROW in [0, 1, 2, 3, 4] {
+            let mut pairs = [_mm256_setzero_si256(); 4];
+            unroll!(COLUMN in [0, 1, 2, 3] {
+                let index = 8 * ROW + 2 * COLUMN;
+                let limbs = &self.0[index / LIMB_COUNT].0[index % LIMB_COUNT..];
+                pairs[COLUMN] = _mm256_or_si256(limbs[0], _mm256_slli_epi64::<32>(limbs[1]));
+            });
+            let words = transpose_words(pairs);
+            unroll!(LANE in [0, 1, 2, 3] {
+                points[LANE].0[ROW] = words[LANE];
+            });
+        });
+    }
+
+    /// Completes an addition from its terms `A`, `B` and `C`, of magnitude 1, and `D`, of 2.
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    fn finish_addition(&mut self, [a, b, c, d]: [&FieldVector; 4]) {
+        let (e, f, g, h) = (b.subtract(a), d.subtract(c), d.add(c), b.add(a)); // 3, 4, 3, 2
+        let [x, y, z, t] = &mut self.0;
+        x.set_product(&f, &e);
+        y.set_product(&g, &h);
+        z.set_product(&f, &g);
+        t.set_product(&e, &h);
+    }
+
+    /// Subtracts `point` in the lanes of `is_negated` and adds it in the rest: 7 multiplications.
+    #[inline(never)]
+    #[target_feature(enable = "avx2")]
+    pub fn add_affine(&mut self, point: &AffinePoint, is_negated: Mask) {
+        let [x, y, z, t] = &self.0;
+        let y_plus_x = FieldVector::from_limbs([point.y_plus_x; LANE_COUNT]);
+        let y_minus_x = FieldVector::from_limbs([point.y_minus_x; LANE_COUNT]);
+        let two_d_xy = FieldVector::from_limbs([point.two_d_xy; LANE_COUNT]);
+        let negation = FieldVector::ZERO.subtract(&two_d_xy); // 2
+        let a = (y.subtract(x)).multiply(&y_minus_x.replace_lanes(is_negated, &y_plus_x));
+        let b = (y.add(x)).multiply(&y_plus_x.replace_lanes(is_negated, &y_minus_x));
+        let c = t.multiply(&two_d_xy.replace_lanes(is_negated, &negation));
+        self.finish_addition([&a, &b, &c, &z.add(z)]);
+    }
+
+    /// Takes 9 multiplications.
+    #[target_feature(enable = "avx2")]
+    pub fn add_points(&mut self, other: &Self) {
+        let ([x, y, z, t], [other_x, other_y, other_z, other_t]) = (&self.0, &other.0);
+        let a = y.subtract(x).multiply(&other_y.subtract(other_x));
+        let b = y.add(x).multiply(&other_y.add(other_x));
+        let c = t.add(t).multiply(other_t).multiply(&CURVE_D);
+        self.finish_addition([&a, &b, &c, &z.add(z).multiply(other_z)]);
+    }
+
+    /// Multiplies by `2^count`, with 4 squarings and 3 multiplications for each doubling.
+    #[target_feature(enable = "avx2")]
+    pub fn double_repeatedly(&mut self, count: usize) {
+        for index in 0..count {
+            let [x, y, z, t] = &mut self.0;
+            let (x_squared, y_squared, z_squared) = (x.square(), y.square(), z.square());
+            // The negations of the paper's `E`, `F`, `G` and `H`, with magnitudes 1, 5, 3 and 2.
+            let (g, h) = (x_squared.subtract(&y_squared), x_squared.add(&y_squared));
+            let e = h.subtract(&x.add(y).square()).reduce();
+            let f = z_squared.add(&z_squared).add(&g);
+            x.set_product(&f, &e);
+            y.set_product(&g, &h);
+            z.set_product(&f, &g);
+            if index == count - 1 {
+                t.set_product(&e, &h);
+            }
+        }
+    }
+
+    /// Returns the point of `lane` in every lane.
+    #[target_feature(enable = "avx2")]
+    pub fn broadcast_lane(&self, lane: usize) -> Self {
+        let broadcast = |coordinate: FieldVector| {
+            FieldVector::from_limbs([coordinate.get_limbs(lane); LANE_COUNT])
+        };
+        Self(self.0.map(broadcast))
+    }
+
+    #[target_feature(enable = "avx2")]
+    pub fn is_identity(&self) -> [bool; LANE_COUNT] {
+        let [x, y, z, _] = &self.0;
+        let (is_x_zero, is_y_one) = (x.is_zero(), y.subtract(z).is_zero());
+        std::array::from_fn(|lane| is_x_zero[lane] && is_y_one[lane])
+    }
+}

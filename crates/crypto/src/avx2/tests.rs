@@ -1,0 +1,127 @@
+//! The arithmetic against `curve25519-dalek`, at the limits of its limbs, and with the assertions of
+//! magnitudes. `tests/ed25519.rs` compares the verdicts of all backends.
+
+use curve25519_dalek::{
+    EdwardsPoint, Scalar, constants::EIGHT_TORSION, edwards::CompressedEdwardsY,
+};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+use super::{
+    field::{FieldVector, LANE_COUNT, Limbs, Mask, get_max_limb, split_limbs},
+    multiscalar::{WINDOW_COUNTS, Windows, sum_multiples},
+    point::decompress_points,
+};
+
+/// Defines a test with a seeded generator, which passes trivially only where AVX2 code never runs.
+macro_rules! avx2_test {
+    (fn $name:ident($rng:ident) $body:block) => {
+        #[test]
+        #[allow(unsafe_code)]
+        fn $name() {
+            #[target_feature(enable = "avx2")]
+            fn run_test($rng: &mut StdRng) $body
+
+            if is_x86_feature_detected!("avx2") {
+                // SAFETY: the condition detects AVX2.
+                unsafe { run_test(&mut StdRng::seed_from_u64(0)) }
+            }
+        }
+    };
+}
+
+/// Returns the largest element of `magnitude` in lane 0, and mixes extreme and random limbs in the rest.
+fn draw_extreme_elements(rng: &mut StdRng, magnitude: u64) -> FieldVector {
+    FieldVector::from_limbs(std::array::from_fn(|lane| {
+        std::array::from_fn(|index| {
+            let max = get_max_limb(index, magnitude) as u32;
+            [max, 0, rng.random_range(0..=max)][rng.random_range(0..=lane.min(2))]
+        })
+    }))
+}
+
+#[target_feature(enable = "avx2")]
+fn get_canonical_limbs(elements: &FieldVector) -> [Limbs; LANE_COUNT] {
+    std::array::from_fn(|lane| elements.normalize().get_limbs(lane))
+}
+
+avx2_test! {
+    fn multiply_largest_limbs_without_overflow(rng) {
+        for _ in 0..5_000 {
+            let (first, second) = (draw_extreme_elements(rng, 5), draw_extreme_elements(rng, 3));
+            let (reduced_first, reduced_second) = (first.normalize(), second.normalize());
+            assert_eq!(
+                get_canonical_limbs(&first.multiply(&second)),
+                get_canonical_limbs(&reduced_second.multiply(&reduced_first))
+            );
+            assert_eq!(
+                get_canonical_limbs(&second.square()),
+                get_canonical_limbs(&reduced_second.multiply(&reduced_second))
+            );
+            let subtrahend = draw_extreme_elements(rng, 1);
+            assert_eq!(
+                get_canonical_limbs(&second.subtract(&subtrahend).add(&subtrahend)),
+                get_canonical_limbs(&second)
+            );
+        }
+    }
+}
+
+avx2_test! {
+    fn normalize_values_around_the_modulus(_rng) {
+        for low_byte in 0..=u8::MAX {
+            let (mut bytes, mut remainder) = ([0xff; 32], [0; 32]);
+            (bytes[0], remainder[0]) = (low_byte, low_byte.wrapping_sub(0xed));
+            let expected = split_limbs(if low_byte < 0xed { &bytes } else { &remainder });
+            let elements = FieldVector::from_limbs([split_limbs(&bytes); LANE_COUNT]);
+            // The second form has twice the modulus added.
+            for elements in [elements, elements.subtract(&FieldVector::ZERO)] {
+                assert_eq!(get_canonical_limbs(&elements), [expected; LANE_COUNT]);
+                assert_eq!(elements.is_zero(), [low_byte == 0xed; LANE_COUNT]);
+                assert_eq!(elements.is_odd(), [expected[0] % 2 == 1; LANE_COUNT]);
+            }
+        }
+    }
+}
+
+avx2_test! {
+    fn decompress_the_encodings_that_dalek_does(rng) {
+        let valid = EIGHT_TORSION[1].compress().0;
+        for _ in 0..2_000 {
+            let encoding = [(); 32].map(|()| [0, 0xff, rng.random()][rng.random_range(0..3)]);
+            let mut encodings = vec![valid; rng.random_range(1..12)];
+            let index = rng.random_range(0..encodings.len());
+            encodings[index] = encoding;
+            let expected = CompressedEdwardsY(encoding).decompress().is_some();
+            assert_eq!(decompress_points(&encodings).is_some(), expected, "{encoding:?}");
+        }
+    }
+}
+
+avx2_test! {
+    fn match_sums_of_dalek_with_every_number_of_windows(rng) {
+        for count in WINDOW_COUNTS {
+            let windows = Windows { count };
+            let bias = windows.get_bias();
+            // Few distinct points make buckets meet equal points and their negations.
+            let bases = EIGHT_TORSION.map(|torsion| {
+                torsion + EdwardsPoint::mul_base(&Scalar::from(rng.random_range(0..3_u8)))
+            });
+            let (mut expected, mut encodings, mut scalars) = (EIGHT_TORSION[0], vec![], vec![]);
+            for _ in 0..rng.random_range(1..100) {
+                let point = bases[rng.random_range(0..bases.len())];
+                let scalar = [0, bias, u128::MAX, rng.random()][rng.random_range(0..4)];
+                expected += point * Scalar::from(scalar) - point * Scalar::from(bias);
+                encodings.push(point.compress().0);
+                scalars.push(scalar);
+            }
+            let sum = sum_multiples(None, &decompress_points(&encodings).unwrap(), &scalars, windows);
+            // Only the first difference is the identity; the third is the point of order 2.
+            let candidates = [0, 1, 4].map(|index| (expected + EIGHT_TORSION[index]).compress().0);
+            for (index, candidate) in decompress_points(&candidates).unwrap().iter().enumerate() {
+                let mut difference = sum;
+                difference.add_affine(candidate, Mask::from_flags([true; LANE_COUNT]));
+                assert_eq!(difference.is_identity(), [index == 0; LANE_COUNT], "{count} windows");
+            }
+        }
+    }
+}
