@@ -46,6 +46,8 @@ pub struct LoadReport {
     pub views: BTreeMap<View, ViewSample>,
     /// For the end of each period, the time until every honest operator had its checkpoint.
     pub lags_ms: BTreeMap<u64, u64>,
+    /// For each tick, the age of the last block that the slowest honest operator has executed.
+    pub state_ages_ms: BTreeMap<u64, u64>,
     pub call_counts: CallCounts,
     /// How often the vote or the block share of each operator completed a quorum.
     pub last_signer_counts: BTreeMap<OperatorId, u64>,
@@ -204,7 +206,7 @@ impl LoadReport {
                 .range(range.clone())
                 .map(|(_, lag_ms)| format!(", lag {lag_ms} ms"));
             format!(
-                "{start_ms:6} ms: {:2} blocks, {:6}/s, acknowledgment p50 {:5} p99 {:5}, proof p99 {:5}, stages{}{}\n",
+                "{start_ms:6} ms: {:2} blocks, {:6}/s, acknowledgment p50 {:5} p99 {:5}, oldest state {:5}, stages{}{}\n",
                 self.blocks
                     .iter()
                     .filter(|block| range.contains(&block.executed_ms))
@@ -212,7 +214,10 @@ impl LoadReport {
                 self.compute_committed_rate(range.start, range.end),
                 self.compute_acknowledgment_ms(range.clone(), 50),
                 self.compute_acknowledgment_ms(range.clone(), 99),
-                self.compute_proof_ms(range.clone(), 99),
+                compute_percentile(
+                    self.state_ages_ms.range(range.clone()).map(|(_, ms)| *ms),
+                    100
+                ),
                 (self.format_stage_means(|request| range.contains(&request.created_ms)))
                     .replace("    ", " "),
                 String::from_iter(lags.chain(views)),

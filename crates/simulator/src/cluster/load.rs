@@ -220,6 +220,7 @@ impl LoadRun<'_> {
             self.record_requests()?;
             if elapsed_ms < self.test.load_ms {
                 self.record_usage();
+                self.record_state_age();
             }
         }
         self.cluster.check_history()
@@ -473,6 +474,16 @@ impl LoadRun<'_> {
             });
         }
         Ok(())
+    }
+
+    fn record_state_age(&mut self) {
+        let frontends = (self.iterate_honest_operators())
+            .filter_map(|operator| self.cluster.get_frontend(operator));
+        let oldest_ms = frontends
+            .map(|frontend| frontend.get_status().block_timestamp_ms)
+            .min();
+        let age_ms = (self.cluster.get_unix_ms()).saturating_sub(oldest_ms.unwrap_or(u64::MAX));
+        (self.report.state_ages_ms).insert(self.get_elapsed_ms() - 1, age_ms);
     }
 
     fn record_usage(&mut self) {
