@@ -53,7 +53,7 @@ impl Hardware {
         sync_ms: 2,
         disk_megabytes_per_second: 500,
         snapshot_megabytes: 0,
-        snapshot_sync_megabytes: 32,
+        snapshot_sync_megabytes: 4,
     };
     /// Virtual machines with steal time, whose network is a tunnel that runs on the same two cores.
     pub const TUNNELED: Self = Self {
