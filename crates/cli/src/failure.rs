@@ -135,10 +135,13 @@ fn classify_workflow_error(error: &WorkflowError) -> ExitStatus {
         Read(error) => classify_read_error(error),
         Submit(error) => classify_submit_error(error),
         Stopped { cause, .. } => classify_workflow_error(cause),
-        WrongKey { .. } | NotWarehouse(_) | CancelledNumber(_) | RefusedEntry(_) => {
-            ExitStatus::Rejected
-        }
-        InvalidEntry(_) | InvalidParts(_) => ExitStatus::Usage,
+        File(error) => classify_file_error(error),
+        WrongKey { .. }
+        | ForeignKeys { .. }
+        | NotWarehouse(_)
+        | CancelledNumber(_)
+        | RefusedEntry(_) => ExitStatus::Rejected,
+        InvalidEntry(_) | InvalidParts(_) | ExistingFile(_) | BoundKey(_) => ExitStatus::Usage,
         ForeignReceipt { .. } | ExportExpired { .. } => ExitStatus::Unavailable,
         Io(_) | Storage(_) | PeriodOutOfRange(_) | ChangedReceipt(_) => ExitStatus::Failed,
     }

@@ -1,11 +1,13 @@
 //! Why a workflow has no result.
 
-use std::io;
+use std::{io, path::PathBuf};
 
 use vidalia_book::ValueError;
 use vidalia_client::{ReadError, SubmitError};
 use vidalia_storage::StorageError;
+use vidalia_system::files::FileError;
 use vidalia_types::{AccountId, Period, PublicKey, ReceiptId, SiteId};
+use vidalia_verify::VerifyError;
 
 pub(crate) type Result<T, E = WorkflowError> = std::result::Result<T, E>;
 
@@ -19,6 +21,19 @@ pub enum WorkflowError {
     Io(#[from] io::Error),
     #[error(transparent)]
     Storage(#[from] StorageError),
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error("{} exists; choose another name", .0.display())]
+    ExistingFile(PathBuf),
+    #[error(
+        "account {account}: {cause}. Use the account only if all its keys are yours; name the other one with --recovery-key or --signing-key"
+    )]
+    ForeignKeys {
+        account: AccountId,
+        cause: VerifyError,
+    },
+    #[error("--new-key belongs to account {0}; create one with `vidalia keygen`")]
+    BoundKey(AccountId),
     /// An entry that has no valid issuance.
     #[error(transparent)]
     InvalidEntry(#[from] ValueError),

@@ -4,10 +4,13 @@
 //! nothing and handles no signals, so that a command and a server can both call it.
 #![warn(clippy::print_stdout, clippy::print_stderr)]
 
+pub mod account_keys;
 mod batches;
 pub mod bundle;
 mod cancellations;
+pub mod claim;
 mod context;
+pub mod document_reports;
 mod error;
 pub mod export;
 pub mod import;
@@ -17,8 +20,10 @@ pub mod key_file;
 pub mod listings;
 mod problems;
 pub mod reports;
+pub mod requests;
 pub mod transfer_file;
 mod transfer_plan;
+pub mod verification;
 
 pub use batches::build_interruption_error;
 pub use context::{Context, Observer};

@@ -1,13 +1,19 @@
 //! Reads that take several pages or proofs.
 
+use std::time::Duration;
+
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
+use tokio::time::timeout;
 use vidalia_client::{Client, ListingCursor, ProofTarget, ReadError};
 use vidalia_types::{
     Height, Period, ReceiptId, SiteId, SiteProof,
     queries::{Change, ChangeFilter, ChangePage, PageQuery, get_first_cursor},
 };
+use vidalia_verify::Title;
 
+/// Longest wait for the cursors of a title's changes.
+const CURSOR_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CONCURRENT_PROOFS: usize = 16;
 /// Most pages that one `fetch_changes` reads, so that a filter with few matches still returns.
 const MAX_PAGE_COUNT: usize = 100;
@@ -96,9 +102,16 @@ pub async fn fetch_changes(
     })
 }
 
-/// Gives the proved `changes` the cursors on which operators agree, and returns whether all have one.
+/// Gives the changes of `title` the cursors on which operators agree, and returns whether all have
+/// one. The title is valid without them, and may come from one operator.
+pub async fn add_feed_cursors(client: &Client, title: &mut Title) -> bool {
+    let period = title.proof.current.checkpoint.period;
+    let cursors = fetch_feed_cursors(client, &mut title.changes, period);
+    matches!(timeout(CURSOR_TIMEOUT, cursors).await, Ok(Ok(true)))
+}
+
 /// A proof shows the block of a change, but not its index among that block's changes.
-pub async fn add_feed_cursors(
+async fn fetch_feed_cursors(
     client: &Client,
     changes: &mut [Change],
     period: Period,

@@ -8,7 +8,7 @@ use vidalia_types::{
     AccountId, Acknowledgment, CommodityId, Height, Mass, Outcome, Period, Receipt, ReceiptId,
     RequestId, Site, SiteId, SiteLimits, Terms, Unit,
 };
-use vidalia_verify::BatchProof;
+use vidalia_verify::Holding;
 
 /// The outcome of a request.
 #[derive(Debug, Serialize)]
@@ -59,6 +59,8 @@ impl<'a> WriteReport<'a> {
 /// One receipt.
 #[derive(Debug, Serialize)]
 pub struct ReceiptReport<'a> {
+    /// Always true, because only a verified receipt has a report.
+    valid: bool,
     pub holder: AccountId,
     pub pledgee: Option<AccountId>,
     pub receipt: &'a Receipt,
@@ -68,6 +70,7 @@ pub struct ReceiptReport<'a> {
 impl<'a> ReceiptReport<'a> {
     pub fn new(receipt: &'a Receipt, terms: &'a Terms) -> Self {
         Self {
+            valid: true,
             holder: receipt.holder,
             pledgee: receipt.pledgee,
             receipt,
@@ -82,6 +85,8 @@ pub struct ListedReceipt<'a> {
     #[serde(flatten)]
     pub receipt: &'a Receipt,
     pub terms: Cow<'a, str>,
+    #[serde(skip)]
+    pub raw_terms: &'a [u8],
     /// Set if the proof includes the site.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub is_site_active: Option<bool>,
@@ -95,6 +100,7 @@ impl<'a> ListedReceipt<'a> {
         Self {
             receipt,
             terms: String::from_utf8_lossy(&terms.text.0),
+            raw_terms: &terms.text.0,
             is_site_active: None,
             is_collateral: None,
         }
@@ -113,6 +119,8 @@ pub struct BatchReport<'a> {
 /// The receipts of a list that are collateral for one pledgee.
 #[derive(Debug, Default, Serialize)]
 pub struct Collateral {
+    #[serde(skip)]
+    pub pledgee: AccountId,
     #[serde(rename = "collateral_count")]
     pub receipt_count: usize,
     #[serde(rename = "collateral_totals")]
@@ -128,9 +136,9 @@ fn add_quantity(totals: &mut Totals, commodity: CommodityId, quantity: u64, unit
 }
 
 impl<'a> BatchReport<'a> {
-    pub fn new(proof: &'a BatchProof, pledgee: Option<AccountId>) -> Self {
+    pub fn new(holdings: impl Iterator<Item = Holding<'a>>, pledgee: Option<AccountId>) -> Self {
         let (mut receipts, mut collateral) = (Vec::new(), Collateral::default());
-        for holding in proof.iterate_holdings() {
+        for holding in holdings {
             let receipt = holding.receipt;
             let is_collateral = pledgee.map(|pledgee| holding.check_collateral(pledgee).is_ok());
             if is_collateral == Some(true) {
@@ -150,7 +158,10 @@ impl<'a> BatchReport<'a> {
         }
         Self {
             receipts,
-            collateral: pledgee.map(|_| collateral),
+            collateral: pledgee.map(|pledgee| Collateral {
+                pledgee,
+                ..collateral
+            }),
         }
     }
 }
@@ -163,17 +174,36 @@ pub struct CollateralProblem {
     pub error: String,
 }
 
-/// Lists the receipts of `proof` that are not collateral for `pledgee`.
-pub fn list_collateral_problems(proof: &BatchProof, pledgee: AccountId) -> Vec<CollateralProblem> {
-    let problems = proof.iterate_holdings().filter_map(|holding| {
-        let error = holding.check_collateral(pledgee).err()?;
-        Some(CollateralProblem {
-            receipt: holding.receipt.id,
-            code: error.get_code(),
-            error: error.to_string(),
-        })
-    });
-    problems.collect()
+/// The verdict on receipts that a lender expects as collateral.
+#[derive(Debug, Serialize)]
+pub struct CollateralReport<T> {
+    #[serde(flatten)]
+    pub receipts: T,
+    pub is_collateral: bool,
+    pub problems: Vec<CollateralProblem>,
+}
+
+impl<T> CollateralReport<T> {
+    /// `receipts` is the report of `holdings`.
+    pub fn new<'a>(
+        receipts: T,
+        holdings: impl Iterator<Item = Holding<'a>>,
+        pledgee: AccountId,
+    ) -> Self {
+        let problems = Vec::from_iter(holdings.filter_map(|holding| {
+            let error = holding.check_collateral(pledgee).err()?;
+            Some(CollateralProblem {
+                receipt: holding.receipt.id,
+                code: error.get_code(),
+                error: error.to_string(),
+            })
+        }));
+        Self {
+            receipts,
+            is_collateral: problems.is_empty(),
+            problems,
+        }
+    }
 }
 
 /// A site and its outstanding grain.

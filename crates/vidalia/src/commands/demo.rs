@@ -13,9 +13,9 @@ use vidalia_devnet::{ClusterPlan, LocalCluster, PortRange, build_node_command};
 use vidalia_system::shutdown::listen_for_shutdown;
 use vidalia_types::{AccountId, Operation, Outcome, ReceiptId};
 use vidalia_verify::{Expectation, Freshness, GroupKey, verify_receipt_proof};
-use vidalia_workflows::key_file::KeyFile;
+use vidalia_workflows::{document_reports::CheckpointReport, key_file::KeyFile};
 
-use super::documents::reports::build_receipt_report;
+use super::documents::text::Describe;
 
 const RECEIPT: ReceiptId = ReceiptId(7);
 const SELLER: AccountId = AccountId(7);
@@ -103,7 +103,7 @@ async fn show_transfer(cluster: &mut LocalCluster, output: Output) -> Result<()>
     });
     let text = format_args!(
         "{}\nproof verified {submit_to_proof_ms} ms after the submission",
-        build_receipt_report(&proof).text
+        CheckpointReport::from_receipt_proof(&proof).describe()
     );
     output.print_result(&json, text);
     Ok(())

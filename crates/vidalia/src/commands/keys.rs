@@ -2,17 +2,18 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
 use serde_json::json;
 use vidalia_cli::{
-    failure::{CommandResult, ExitStatus, RejectedError, UsageError},
+    failure::{CommandResult, ExitStatus},
     output::Output,
 };
-use vidalia_client::ProofTarget;
-use vidalia_crypto::SigningKey;
-use vidalia_types::{AccountId, Operation, PublicKey};
-use vidalia_verify::check_account_keys;
-use vidalia_workflows::key_file::{load_key, save_key};
+use vidalia_types::{AccountId, PublicKey};
+use vidalia_workflows::{
+    account_keys::{
+        self, KeyReport, OtherKey, RecoveryKeyChange, plan_key_replacement, read_key_report,
+    },
+    key_file::load_key,
+};
 
 use super::{
     registry::{RegistryArguments, Session, SignerArguments},
@@ -90,30 +91,23 @@ struct NewKeys {
 }
 
 pub fn generate_key(arguments: &GenerateArguments, output: Output) -> CommandResult {
-    let path = &arguments.output;
-    ensure!(
-        path.symlink_metadata().is_err(),
-        UsageError(format!("{} exists; choose another name", path.display()))
-    );
-    save_key(path, None, &SigningKey::generate(&mut rand::rng()))?;
-    print_key(path, output)
+    Ok(print_key(
+        &account_keys::generate_key(&arguments.output)?,
+        output,
+    ))
 }
 
 pub fn show_key(arguments: &ShowArguments, output: Output) -> CommandResult {
-    print_key(&arguments.key, output)
+    Ok(print_key(&read_key_report(&arguments.key)?, output))
 }
 
-fn print_key(path: &Path, output: Output) -> CommandResult {
-    let (account, key) = load_key(path)?;
-    let (public_key, checksummed) = (key.get_public_key(), account.map(AccountId::to_checksummed));
-    let json =
-        json!({"public_key": public_key, "account": account, "checksummed_account": checksummed});
-    let account = checksummed.unwrap_or_else(|| "none yet".to_owned());
+fn print_key(report: &KeyReport, output: Output) -> ExitStatus {
+    let account = report.checksummed_account.as_deref().unwrap_or("none yet");
     output.print_result(
-        &json,
-        format_args!("public key  {public_key}\naccount     {account}"),
+        &json!(report),
+        format_args!("public key  {}\naccount     {account}", report.public_key),
     );
-    Ok(ExitStatus::Success)
+    ExitStatus::Success
 }
 
 /// Returns the public key that `argument` is in hex, or else that of the key file at that path.
@@ -125,27 +119,16 @@ fn read_public_key(argument: &Path) -> anyhow::Result<PublicKey> {
 }
 
 pub async fn bind_key(arguments: BindArguments, output: Output) -> CommandResult {
-    let (_, key) = load_key(&arguments.key)?;
     let read_option =
         |argument: &Option<PathBuf>| argument.as_deref().map(read_public_key).transpose();
-    let (signing_key, recovery_key) = match read_option(&arguments.signing_key)? {
-        Some(signing_key) => (signing_key, Some(key.get_public_key())),
-        None => (key.get_public_key(), read_option(&arguments.recovery_key)?),
+    let other_key = match read_option(&arguments.signing_key)? {
+        Some(signing_key) => OtherKey::Signing(signing_key),
+        None => OtherKey::Recovery(read_option(&arguments.recovery_key)?),
     };
     let client = arguments.registry.create_client()?;
-    let account = client
-        .fetch_account_proof(arguments.account, ProofTarget::get_current())
-        .await?
-        .leaf;
-    check_account_keys(&account, signing_key, recovery_key).map_err(|error| {
-        RejectedError(format!(
-            "account {}: {error}. Use the account only if all its keys are yours; name the other \
-             one with --recovery-key or --signing-key",
-            account.id
-        ))
-    })?;
-    save_key(&arguments.key, Some(account.id), &key)?;
-    print_key(&arguments.key, output)
+    let report =
+        account_keys::bind_key(&client, &arguments.key, arguments.account, other_key).await?;
+    Ok(print_key(&report, output))
 }
 
 pub async fn rotate_key(arguments: RotateArguments, output: Output) -> CommandResult {
@@ -164,27 +147,13 @@ pub async fn recover_key(arguments: RecoverArguments, output: Output) -> Command
 }
 
 async fn replace_keys(session: Session, keys: NewKeys, output: Output) -> CommandResult {
-    let (bound_account, new_key) = load_key(&keys.new_key)?;
-    if let Some(other) = bound_account.filter(|account| *account != session.account) {
-        return Err(UsageError(format!(
-            "--new-key belongs to account {other}; create one with `vidalia keygen`"
-        ))
-        .into());
-    }
-    let current = session
-        .client
-        .fetch_account_proof(session.account, ProofTarget::get_current())
-        .await?
-        .leaf;
-    let recovery_key = (keys.new_recovery_key)
-        .or(current.recovery_key)
-        .filter(|_| !keys.remove_recovery_key);
-    // The file is usable before the request can apply, so an interruption loses nothing.
-    save_key(&keys.new_key, Some(session.account), &new_key)?;
-    let operation = Operation::RotateKey {
-        key: new_key.get_public_key(),
-        recovery_key,
+    let change = match (keys.new_recovery_key, keys.remove_recovery_key) {
+        (Some(key), _) => RecoveryKeyChange::Replace(key),
+        (None, true) => RecoveryKeyChange::Remove,
+        (None, false) => RecoveryKeyChange::Keep,
     };
+    let operation =
+        plan_key_replacement(&session.client, session.account, &keys.new_key, change).await?;
     Ok(report_acknowledgment(
         &session.submit_operations(vec![operation]).await?,
         output,

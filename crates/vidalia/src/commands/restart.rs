@@ -26,7 +26,7 @@ use vidalia_system::files::{FileError, read_json, read_limited_text};
 use vidalia_types::{Genesis, Height, Period, RestartDocument, limits::PERIOD_MS};
 
 use super::{
-    documents::{files::write_document, reports::format_time},
+    documents::{files::write_document, text::format_time},
     node::ConfigArguments,
 };
 

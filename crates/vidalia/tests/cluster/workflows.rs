@@ -1,15 +1,20 @@
 //! The workflows without the command line, in a spawned task as a server runs them.
 
 use vidalia_book::{FileFormat, parse_book, parse_transfers};
-use vidalia_client::ProofTarget;
-use vidalia_types::{AccountId, ReceiptId, SiteId, queries::ChangeFilter};
+use vidalia_client::{ProofTarget, get_unix_ms};
+use vidalia_types::{AccountId, ReceiptId, Signer, SiteId, queries::ChangeFilter};
 use vidalia_workflows::{
     Context, WorkflowError,
+    account_keys::{OtherKey, RecoveryKeyChange, bind_key, generate_key, plan_key_replacement},
+    claim::{Claim, ClaimError, DocumentKind},
+    document_reports::DocumentReport,
     export::{ExportOptions, export_site},
     import::plan_import,
     key_file::KeyFile,
     listings::{FeedStart, fetch_changes, fetch_site_proofs},
+    requests::{RequestEvidence, prove_request},
     transfer_file::plan_transfers,
+    verification::{DocumentError, verify_document},
 };
 
 use crate::harness::{RECEIPT_COUNT, TestCluster};
@@ -78,6 +83,62 @@ async fn import_transfer_and_export_in_a_spawned_task() {
             matches!(error, Some(WorkflowError::WrongKey { .. })),
             "{error:?}"
         );
+        Ok::<_, WorkflowError>(())
+    });
+    task.await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn replace_key_and_verify_its_request_proof_in_a_spawned_task() {
+    let cluster = TestCluster::start().await;
+    let (client, key_path) = (
+        cluster.create_client(),
+        cluster.workspace.get_path("new.key"),
+    );
+    let task = tokio::spawn(async move {
+        let KeyFile { account, key } = KeyFile::derive_test_key(AccountId(7));
+        let new_key = generate_key(&key_path)?.public_key;
+        let bind_new_key = || bind_key(&client, &key_path, account, OtherKey::Recovery(None));
+        let error = bind_new_key().await.err();
+        assert!(
+            matches!(error, Some(WorkflowError::ForeignKeys { .. })),
+            "{error:?}"
+        );
+
+        let operation =
+            plan_key_replacement(&client, account, &key_path, RecoveryKeyChange::Remove).await?;
+        let request =
+            (client.sign_operations(&key, Signer::Account(account), vec![operation])).await?;
+        let id = client.submit_request(&request).await?.result.request_id;
+        let report = bind_new_key().await?;
+        assert_eq!(
+            (report.public_key, report.account),
+            (new_key, Some(account))
+        );
+
+        let RequestEvidence::Proved(proof) = prove_request(&client, &id, None).await? else {
+            panic!("expected a proof of request {id}");
+        };
+        let bytes = serde_json::to_vec(&proof).unwrap();
+        let verify_claim =
+            |claim| verify_document(client.get_verifier(), &bytes, &claim, get_unix_ms());
+        let document = verify_claim(Claim {
+            request: Some(id),
+            ..Claim::default()
+        })
+        .unwrap();
+        let report = serde_json::json!(DocumentReport::new(&document, None));
+        assert_eq!(
+            [&report["kind"], &report["outcome"]],
+            ["request", "committed"]
+        );
+        assert!(matches!(
+            verify_claim(Claim::default()),
+            Err(DocumentError::Claim(ClaimError::MissingOption {
+                kind: DocumentKind::Request,
+                option: "request"
+            }))
+        ));
         Ok::<_, WorkflowError>(())
     });
     task.await.unwrap().unwrap();

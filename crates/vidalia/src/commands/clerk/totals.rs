@@ -9,10 +9,10 @@ use vidalia_cli::{
 };
 use vidalia_system::files::write_checked_json;
 use vidalia_types::SiteId;
-use vidalia_workflows::listings::fetch_site_proofs;
+use vidalia_workflows::{listings::fetch_site_proofs, reports::SiteReport};
 
 use crate::commands::{
-    documents::{files::check_state_proof, reports::build_site_report},
+    documents::{files::check_state_proof, text::Describe},
     registry::RegistryArguments,
 };
 
@@ -35,10 +35,8 @@ pub async fn show_totals(arguments: TotalsArguments, output: Output) -> CommandR
     if let Some(path) = &arguments.output {
         write_checked_json(path, &proofs, &check_state_proof)?;
     }
-    let (sites, texts): (Vec<_>, Vec<_>) = (proofs.iter())
-        .map(|proof| build_site_report(&proof.leaf))
-        .map(|report| (report.json, report.text))
-        .unzip();
+    let sites = Vec::from_iter(proofs.iter().map(|proof| SiteReport::new(&proof.leaf)));
+    let texts = Vec::from_iter(sites.iter().map(Describe::describe));
     let text = format_args!(
         "outstanding grain, proved at period {period}\n{}",
         texts.join("\n")

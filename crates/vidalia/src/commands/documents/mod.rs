@@ -2,5 +2,5 @@
 
 pub mod files;
 pub mod prove;
-pub mod reports;
+pub mod text;
 pub mod verify;

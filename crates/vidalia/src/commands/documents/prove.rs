@@ -9,11 +9,11 @@ use vidalia_cli::{
 use vidalia_client::ProofTarget;
 use vidalia_system::files::write_checked_json;
 use vidalia_types::{AccountId, Period, ReceiptId};
-use vidalia_workflows::reports::list_collateral_problems;
+use vidalia_workflows::{document_reports::CheckpointReport, reports::CollateralReport};
 
 use super::{
     files::{check_state_proof, write_compact_json},
-    reports::{build_batch_report, build_receipt_report},
+    text::Describe,
 };
 use crate::commands::registry::RegistryArguments;
 
@@ -55,7 +55,7 @@ pub async fn prove_receipt(arguments: ProveArguments, output: Output) -> Command
         .map_or(ProofTarget::Current, ProofTarget::Period);
     let proof = client.fetch_proof(arguments.receipt, target).await?;
     write_checked_json(&arguments.output, &proof, &check_state_proof)?;
-    build_receipt_report(&proof).print_after_write(Some(&arguments.output), output);
+    CheckpointReport::from_receipt_proof(&proof).print_after_write(Some(&arguments.output), output);
     Ok(ExitStatus::Success)
 }
 
@@ -67,19 +67,10 @@ pub async fn check_collateral(arguments: CollateralArguments, output: Output) ->
     if let Some(path) = &arguments.output {
         write_compact_json(path, &proof, &check_state_proof)?;
     }
-    let mut report = build_batch_report(&proof, Some(arguments.pledgee));
-    let problems = list_collateral_problems(&proof, arguments.pledgee);
-    for problem in &problems {
-        report.text += &format!(
-            "\nNOT COLLATERAL: receipt {}: {}",
-            problem.receipt, problem.error
-        );
-    }
-    let is_collateral = problems.is_empty();
-    (report.json["is_collateral"], report.json["problems"]) =
-        (is_collateral.into(), serde_json::json!(problems));
+    let receipts = CheckpointReport::from_batch_proof(&proof, Some(arguments.pledgee));
+    let report = CollateralReport::new(receipts, proof.iterate_holdings(), arguments.pledgee);
     report.print_after_write(arguments.output.as_deref(), output);
-    Ok(match is_collateral {
+    Ok(match report.is_collateral {
         true => ExitStatus::Success,
         false => ExitStatus::Rejected,
     })

@@ -1,9 +1,9 @@
 //! `title`, `changes` and `request`.
 
-use std::{path::PathBuf, time::Duration};
+use std::path::PathBuf;
 
+use serde::Serialize;
 use serde_json::json;
-use tokio::time::timeout;
 use vidalia_cli::{
     failure::{CommandResult, ExitStatus},
     output::{Output, get_variant_name, print_diagnostic},
@@ -14,20 +14,21 @@ use vidalia_types::{
     api::ErrorCode,
     queries::{ChangeFilter, DEFAULT_PAGE_LENGTH},
 };
-use vidalia_workflows::listings::{FeedStart, add_feed_cursors, fetch_changes};
+use vidalia_workflows::{
+    document_reports::{RequestReport, TitleReport},
+    listings::{FeedStart, add_feed_cursors, fetch_changes},
+    requests::{RequestEvidence, prove_request},
+};
 
 use crate::commands::{
     documents::{
         files::{check_state_proof, write_compact_json},
-        reports::{build_request_report, build_title_report, describe_change, format_time},
+        text::{Describe, describe_change, format_time},
     },
     registry::RegistryArguments,
     request_proof_file::save_request_proof,
     writes::report_acknowledgment,
 };
-
-/// Longest time that `title` waits for the cursors of its changes.
-const CURSOR_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug, clap::Args)]
 pub struct TitleArguments {
@@ -85,6 +86,19 @@ pub struct RequestArguments {
     output: Option<PathBuf>,
 }
 
+#[derive(Serialize)]
+struct TitleOutput<'a> {
+    #[serde(flatten)]
+    title: TitleReport<'a>,
+    has_feed_cursors: bool,
+}
+
+impl Describe for TitleOutput<'_> {
+    fn describe(&self) -> String {
+        self.title.describe()
+    }
+}
+
 pub async fn show_title(arguments: TitleArguments, output: Output) -> CommandResult {
     let client = arguments.registry.create_client()?;
     let mut title = client
@@ -93,20 +107,12 @@ pub async fn show_title(arguments: TitleArguments, output: Output) -> CommandRes
     if let Some(path) = &arguments.output {
         write_compact_json(path, &title.proof, &check_state_proof)?;
     }
-    // The text has no cursors. The proof is valid without them, and may come from one operator.
-    let has_feed_cursors = matches!(output, Output::Json)
-        && (timeout(
-            CURSOR_TIMEOUT,
-            add_feed_cursors(
-                &client,
-                &mut title.changes,
-                title.proof.current.checkpoint.period,
-            ),
-        )
-        .await)
-            .is_ok_and(|result| result.is_ok_and(|is_complete| is_complete));
-    let mut report = build_title_report(&title);
-    report.json["has_feed_cursors"] = has_feed_cursors.into();
+    // The text has no cursors.
+    let has_feed_cursors = output == Output::Json && add_feed_cursors(&client, &mut title).await;
+    let report = TitleOutput {
+        title: TitleReport::new(&title),
+        has_feed_cursors,
+    };
     report.print_after_write(arguments.output.as_deref(), output);
     Ok(ExitStatus::Success)
 }
@@ -151,31 +157,21 @@ fn get_exit_status(outcome: Outcome) -> ExitStatus {
 
 pub async fn show_request(arguments: RequestArguments, output: Output) -> CommandResult {
     let client = arguments.registry.create_client()?;
-    let find_request = client.find_request(&arguments.id, arguments.expires_at_ms);
+    let (id, expires_at_ms) = (arguments.id, arguments.expires_at_ms);
     let Some(path) = &arguments.output else {
-        return Ok(report_lookup(arguments.id, find_request.await?, output));
+        let lookup = client.find_request(&id, expires_at_ms).await?;
+        return Ok(report_lookup(id, lookup, output));
     };
-    let error = match client
-        .fetch_request_proof(&arguments.id, ProofTarget::Current)
-        .await
-    {
-        Err(error) => error,
-        Ok(proof) => {
-            save_request_proof(path, proof.clone())?;
-            build_request_report(&proof.request).print_after_write(Some(path), output);
+    let (lookup, error) = match prove_request(&client, &id, expires_at_ms).await? {
+        RequestEvidence::Proved(proof) => {
+            save_request_proof(path, (*proof).clone())?;
+            RequestReport::new(&proof.request).print_after_write(Some(path), output);
             return Ok(get_exit_status(proof.request.result.outcome));
         }
+        RequestEvidence::NotExecuted(lookup) => return Ok(report_lookup(id, lookup, output)),
+        RequestEvidence::Unproved { lookup, cause } => (lookup, cause),
     };
-    // A missing proof says nothing about the outcome.
-    let lookup = find_request.await?;
-    let has_executed = matches!(
-        lookup,
-        RequestLookup::Acknowledged(_) | RequestLookup::Executed(_)
-    );
-    let status = report_lookup(arguments.id, lookup, output);
-    if !has_executed {
-        return Ok(status);
-    }
+    report_lookup(id, lookup, output);
     print_diagnostic(format_args!(
         "error: the request executed, but its proof was not saved: {error}{}",
         match &error {

@@ -14,6 +14,7 @@ use vidalia_types::{
     queries::{DEFAULT_PAGE_LENGTH, MAX_PAGE_RECEIPTS},
 };
 use vidalia_workflows::{
+    document_reports::PortfolioReport,
     listings::{decode_cursor, encode_cursor},
     reports::ListedReceipt,
 };
@@ -21,7 +22,7 @@ use vidalia_workflows::{
 use crate::commands::{
     documents::{
         files::{check_state_proof, write_compact_json},
-        reports::{build_portfolio_report, format_table_header, format_table_row},
+        text::{Describe, format_table_header},
     },
     registry::RegistryArguments,
 };
@@ -64,7 +65,7 @@ async fn write_portfolio(
         result => result?,
     };
     write_compact_json(path, &proof, &check_state_proof)?;
-    build_portfolio_report(&proof).print_after_write(Some(path), output);
+    PortfolioReport::new(&proof).print_after_write(Some(path), output);
     Ok(ExitStatus::Success)
 }
 
@@ -95,9 +96,7 @@ pub async fn show_holdings(arguments: HoldingsArguments, output: Output) -> Comm
     let receipts = Vec::from_iter(
         (page.proofs.iter()).map(|proof| ListedReceipt::new(&proof.receipt, &proof.terms)),
     );
-    let mut lines = Vec::from_iter(
-        (page.proofs.iter()).map(|proof| format_table_row(&proof.receipt, &proof.terms)),
-    );
+    let mut lines = Vec::from_iter(receipts.iter().map(Describe::describe));
     lines.insert(0, format_table_header());
     lines.extend(next_cursor.map(|cursor| format!("next page: --cursor {cursor}")));
     output.print_result(

@@ -1,0 +1,265 @@
+//! The content of verified proofs, for people.
+
+use std::path::Path;
+
+use jiff::Timestamp;
+use serde::Serialize;
+use serde_json::json;
+use vidalia_book::parse_terms;
+use vidalia_cli::output::{Output, get_variant_name};
+use vidalia_client::get_unix_ms;
+use vidalia_types::{AccountId, Outcome, Period, format_quantity, queries::Change};
+use vidalia_workflows::{
+    document_reports::{
+        AccountReport, CheckpointReport, DocumentContent, DocumentReport, PortfolioReport,
+        RequestReport, ResultReport, TitleReport,
+    },
+    reports::{BatchReport, CollateralReport, ListedReceipt, ReceiptReport, SiteReport},
+};
+
+/// A report that has a text form beside its JSON form.
+pub trait Describe: Serialize {
+    fn describe(&self) -> String;
+
+    /// Prints the report of a proof that was written to `path`, if that is set.
+    fn print_after_write(&self, path: Option<&Path>, output: Output) {
+        match output {
+            Output::Json => output.print_result(&json!(self), ""),
+            Output::Text => {
+                let heading = path.map(|path| format!("wrote {}\n", path.display()));
+                output.print_result(&(), heading.unwrap_or_default() + &self.describe());
+            }
+        }
+    }
+}
+
+pub fn format_time(timestamp_ms: u64) -> String {
+    let timestamp = i64::try_from(timestamp_ms)
+        .ok()
+        .and_then(|ms| Timestamp::from_millisecond(ms).ok());
+    timestamp.map_or_else(
+        || timestamp_ms.to_string(),
+        |timestamp| format!("{timestamp:.3}"),
+    )
+}
+
+pub fn describe_change(change: &Change) -> String {
+    let mut line = format!(
+        "{}  {:<12}",
+        format_time(change.timestamp_ms),
+        get_variant_name(&change.kind)
+    );
+    line.extend(change.receipt.map(|id| format!(" receipt {id}")));
+    for (role, account) in [
+        ("by", Some(change.signer)),
+        ("to", change.holder),
+        ("pledgee", change.pledgee),
+        ("account", change.account),
+    ] {
+        line.extend(account.map(|account| format!(" {role} {}", account.to_checksummed())));
+    }
+    if let [first, .., last] = change.parts[..] {
+        line += &format!(" into receipts {first} to {last}");
+    }
+    line
+}
+
+fn describe_period(period: Period) -> String {
+    let end_ms = period.get_end_ms();
+    format!(
+        "\nperiod    {period}, which ended {:.1} s ago, at {}",
+        get_unix_ms().saturating_sub(end_ms) as f64 / 1e3,
+        format_time(end_ms)
+    )
+}
+
+impl<T: Describe> Describe for CheckpointReport<T> {
+    fn describe(&self) -> String {
+        self.content.describe() + &describe_period(self.period)
+    }
+}
+
+impl Describe for ReceiptReport<'_> {
+    fn describe(&self) -> String {
+        let receipt = self.receipt;
+        let pledgee = (receipt.pledgee).map_or("none".to_owned(), |id| format!("account {id}"));
+        format!(
+            "receipt   {} ({}, version {})\nholder    account {}\npledgee   {pledgee}\n\
+             quantity  {} of {} at site {}",
+            receipt.id,
+            get_variant_name(&receipt.status),
+            receipt.version,
+            receipt.holder,
+            format_quantity(receipt.quantity, receipt.unit),
+            receipt.commodity.get_name(),
+            receipt.site,
+        )
+    }
+}
+
+impl Describe for TitleReport<'_> {
+    fn describe(&self) -> String {
+        let (origin, record) = (get_variant_name(&self.origin), self.record.describe());
+        let mut text = format!("all changes, proved from {origin} on:\n");
+        text.extend((self.changes.iter()).map(|change| describe_change(change) + "\n"));
+        text + &match self.at_ms {
+            Some(time_ms) => format!("at {}:\n{record}", format_time(time_ms)),
+            None => format!(
+                "at the checkpoint:\n{record}{}",
+                describe_period(self.period)
+            ),
+        }
+    }
+}
+
+impl Describe for ResultReport {
+    fn describe(&self) -> String {
+        let verdict = match self.result.outcome {
+            Outcome::Committed => "committed".to_owned(),
+            outcome => format!("REJECTED ({})", get_variant_name(&outcome)),
+        };
+        let (id, time) = (self.result.request_id, format_time(self.timestamp_ms));
+        format!("request {id}\n{verdict} at height {}, {time}", self.height)
+    }
+}
+
+impl Describe for RequestReport<'_> {
+    fn describe(&self) -> String {
+        let mut text = self.execution.describe();
+        if self.changes.is_empty() {
+            text += &format!("\n{}", json!(self.body));
+        }
+        text.extend((self.changes.iter()).map(|change| format!("\n{}", describe_change(change))));
+        text
+    }
+}
+
+impl Describe for AccountReport<'_> {
+    fn describe(&self) -> String {
+        let account = self.account;
+        let recovery_key = (account.recovery_key).map_or("none".to_owned(), |key| key.to_string());
+        format!(
+            "account   {}\nkey       {}\nrecovery  {recovery_key}",
+            account.id, account.key
+        )
+    }
+}
+
+impl Describe for SiteReport<'_> {
+    fn describe(&self) -> String {
+        format!(
+            "site {} {:?}: warehouse {}, {} receipts issued, capacity {} t{}{}",
+            self.site,
+            self.name,
+            self.warehouse.to_checksummed(),
+            self.issued_count,
+            self.limits.capacity_tonnes,
+            if self.limits.is_active {
+                ""
+            } else {
+                ", suspended"
+            },
+            self.totals,
+        )
+    }
+}
+
+fn format_row([id, commodity, quantity, holder, pledgee, number]: [&str; 6]) -> String {
+    format!("{id:>9}  {commodity:<9} {quantity:>15}  {holder:<14} {pledgee:<14} {number}")
+}
+
+pub fn format_table_header() -> String {
+    format_row([
+        "receipt",
+        "commodity",
+        "quantity",
+        "holder",
+        "pledgee",
+        "number",
+    ])
+}
+
+impl Describe for ListedReceipt<'_> {
+    fn describe(&self) -> String {
+        let (receipt, fields) = (
+            self.receipt,
+            parse_terms(self.raw_terms).unwrap_or_default(),
+        );
+        let mut row = format_row([
+            &receipt.id.to_string(),
+            &receipt.commodity.get_name(),
+            &format_quantity(receipt.quantity, receipt.unit),
+            &receipt.holder.to_checksummed(),
+            &(receipt.pledgee).map_or("-".to_owned(), AccountId::to_checksummed),
+            &(fields.get("receipt_number"))
+                .map_or("-".to_owned(), |number| number.escape_debug().to_string()),
+        ]);
+        if self.is_site_active == Some(false) {
+            row += &format!("  SITE {} SUSPENDED", receipt.site);
+        }
+        row
+    }
+}
+
+impl Describe for BatchReport<'_> {
+    fn describe(&self) -> String {
+        let mut text = format_table_header();
+        for receipt in &self.receipts {
+            text.extend(["\n", &receipt.describe()]);
+        }
+        if let Some(collateral) = &self.collateral {
+            text += &format!(
+                "\ncollateral of {}: {} receipts{}",
+                collateral.pledgee.to_checksummed(),
+                collateral.receipt_count,
+                collateral.totals
+            );
+        }
+        text
+    }
+}
+
+impl<T: Describe> Describe for CollateralReport<T> {
+    fn describe(&self) -> String {
+        let mut text = self.receipts.describe();
+        for problem in &self.problems {
+            text += &format!(
+                "\nNOT COLLATERAL: receipt {}: {}",
+                problem.receipt, problem.error
+            );
+        }
+        text
+    }
+}
+
+impl Describe for PortfolioReport<'_> {
+    fn describe(&self) -> String {
+        format!(
+            "{}\nThe list is proved complete. Later changes: --account {} --cursor {} --cursor-period {}",
+            self.receipts.describe(),
+            self.account,
+            self.feed_cursor,
+            self.receipts.period
+        )
+    }
+}
+
+impl Describe for DocumentReport<'_> {
+    fn describe(&self) -> String {
+        let warning = self.warning.map(|warning| format!("{warning}\n"));
+        warning.unwrap_or_default()
+            + &match &self.content {
+                DocumentContent::Receipt(report) => report.describe(),
+                DocumentContent::Title(report) => report.describe(),
+                DocumentContent::Portfolio(report) => report.describe(),
+                DocumentContent::Batch(report) => report.describe(),
+                DocumentContent::Request(report) => report.describe(),
+                DocumentContent::Acknowledgment(report) => report.describe(),
+                DocumentContent::Site(report) => report.describe(),
+                DocumentContent::Account(report) => report.describe(),
+                DocumentContent::List { proofs } => {
+                    Vec::from_iter(proofs.iter().map(Self::describe)).join("\n")
+                }
+            }
+    }
+}

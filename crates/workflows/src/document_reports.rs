@@ -1,0 +1,249 @@
+//! The content of verified documents, in the JSON forms of the command line.
+
+use serde::Serialize;
+use vidalia_types::{
+    Account, AccountId, BlockRecord, Checkpoint, Height, Period, Receipt, ReceiptProof,
+    RequestBody, RequestResult, StateRoot, queries::Change,
+};
+use vidalia_verify::{BatchProof, ExecutedRequest, PortfolioProof, Title};
+
+use crate::{
+    claim::DocumentKind,
+    reports::{BatchReport, ReceiptReport, SiteReport},
+    verification::VerifiedDocument,
+};
+
+const SITE_WARNING: &str = "NOT A COLLATERAL CHECK: this proof does not show whether the site is \
+    suspended; use `vidalia collateral`";
+
+/// `content` as of a checkpoint.
+#[derive(Debug, Serialize)]
+pub struct CheckpointReport<T> {
+    #[serde(flatten)]
+    pub content: T,
+    pub period: Period,
+    pub root: StateRoot,
+}
+
+impl<T> CheckpointReport<T> {
+    pub fn new(content: T, &Checkpoint { period, root, .. }: &Checkpoint) -> Self {
+        Self {
+            content,
+            period,
+            root,
+        }
+    }
+}
+
+impl<'a> CheckpointReport<ReceiptReport<'a>> {
+    pub fn from_receipt_proof(proof: &'a ReceiptProof) -> Self {
+        let content = ReceiptReport::new(&proof.receipt, &proof.terms);
+        Self::new(content, &proof.checkpoint)
+    }
+}
+
+impl<'a> CheckpointReport<BatchReport<'a>> {
+    pub fn from_batch_proof(proof: &'a BatchProof, pledgee: Option<AccountId>) -> Self {
+        Self::new(
+            BatchReport::new(proof.iterate_holdings(), pledgee),
+            &proof.checkpoint,
+        )
+    }
+}
+
+/// Where the history of a title starts.
+#[derive(Clone, Copy, Debug, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TitleOrigin {
+    Issue,
+    /// A test registry generated the receipt.
+    Genesis,
+}
+
+/// One record of a receipt, and all its changes.
+#[derive(Debug, Serialize)]
+pub struct TitleReport<'a> {
+    #[serde(flatten)]
+    pub record: ReceiptReport<'a>,
+    pub changes: &'a [Change],
+    pub origin: TitleOrigin,
+    pub period: Period,
+    /// Set if `record` is that of the checkpoint.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub root: Option<StateRoot>,
+    /// Set if `record` is that of this earlier Unix time.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub at_ms: Option<u64>,
+}
+
+impl<'a> TitleReport<'a> {
+    pub fn new(title: &'a Title) -> Self {
+        let current = &title.proof.current;
+        Self {
+            record: ReceiptReport::new(&current.receipt, &current.terms),
+            changes: &title.changes,
+            origin: match title.proof.test_genesis {
+                None => TitleOrigin::Issue,
+                Some(_) => TitleOrigin::Genesis,
+            },
+            period: current.checkpoint.period,
+            root: Some(current.checkpoint.root),
+            at_ms: None,
+        }
+    }
+
+    /// Returns the report of `receipt`, the record of `title` at `time_ms`.
+    pub fn from_past_receipt(title: &'a Title, receipt: &'a Receipt, time_ms: u64) -> Self {
+        Self {
+            record: ReceiptReport::new(receipt, &title.proof.current.terms),
+            root: None,
+            at_ms: Some(time_ms),
+            ..Self::new(title)
+        }
+    }
+}
+
+/// All receipts that an account holds or has in pledge.
+#[derive(Debug, Serialize)]
+pub struct PortfolioReport<'a> {
+    #[serde(flatten)]
+    pub receipts: CheckpointReport<BatchReport<'a>>,
+    pub account: AccountId,
+    /// The cursor of the first later change.
+    pub feed_cursor: u64,
+}
+
+impl<'a> PortfolioReport<'a> {
+    pub fn new(proof: &'a PortfolioProof) -> Self {
+        Self {
+            receipts: CheckpointReport::from_batch_proof(&proof.receipts, Some(proof.account)),
+            account: proof.account,
+            feed_cursor: proof.get_feed_cursor(),
+        }
+    }
+}
+
+/// The outcome of a request, and its block.
+#[derive(Debug, Serialize)]
+pub struct ResultReport {
+    #[serde(flatten)]
+    pub result: RequestResult,
+    pub height: Height,
+    pub timestamp_ms: u64,
+    pub period: Period,
+}
+
+impl ResultReport {
+    pub fn new(result: RequestResult, block: &BlockRecord) -> Self {
+        Self {
+            result,
+            height: block.height,
+            timestamp_ms: block.timestamp_ms,
+            period: Period::from_timestamp(block.timestamp_ms),
+        }
+    }
+}
+
+/// The content and the outcome of a request.
+#[derive(Debug, Serialize)]
+pub struct RequestReport<'a> {
+    #[serde(flatten)]
+    pub execution: ResultReport,
+    pub body: &'a RequestBody,
+    pub changes: Vec<Change>,
+}
+
+impl<'a> RequestReport<'a> {
+    pub fn new(request: &'a ExecutedRequest) -> Self {
+        Self {
+            execution: ResultReport::new(request.result, &request.block),
+            body: &request.body,
+            changes: request.list_changes(),
+        }
+    }
+}
+
+#[derive(Debug, Serialize)]
+pub struct AccountReport<'a> {
+    pub account: &'a Account,
+}
+
+#[derive(Debug, Serialize)]
+#[serde(untagged)]
+pub enum DocumentContent<'a> {
+    Receipt(CheckpointReport<ReceiptReport<'a>>),
+    Title(TitleReport<'a>),
+    Portfolio(PortfolioReport<'a>),
+    Batch(CheckpointReport<BatchReport<'a>>),
+    Request(RequestReport<'a>),
+    Acknowledgment(ResultReport),
+    Site(CheckpointReport<SiteReport<'a>>),
+    Account(CheckpointReport<AccountReport<'a>>),
+    List { proofs: Vec<DocumentReport<'a>> },
+}
+
+/// The result of `verification::verify_document`.
+#[derive(Debug, Serialize)]
+pub struct DocumentReport<'a> {
+    pub kind: DocumentKind,
+    #[serde(flatten)]
+    pub content: DocumentContent<'a>,
+    /// Set if the claim names a pledgee. It is false if the document does not include the site.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub collateral_verified: Option<bool>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub warning: Option<&'static str>,
+}
+
+impl<'a> DocumentReport<'a> {
+    /// `pledgee` is that of the claim.
+    pub fn new(document: &'a VerifiedDocument, pledgee: Option<AccountId>) -> Self {
+        let kind = document.get_kind();
+        let collateral_verified = pledgee.map(|_| kind == DocumentKind::Batch);
+        Self {
+            kind,
+            content: DocumentContent::new(document, pledgee),
+            collateral_verified,
+            warning: (collateral_verified == Some(false)).then_some(SITE_WARNING),
+        }
+    }
+}
+
+impl<'a> DocumentContent<'a> {
+    fn new(document: &'a VerifiedDocument, pledgee: Option<AccountId>) -> Self {
+        use VerifiedDocument::*;
+
+        match document {
+            Receipt(proof) => Self::Receipt(CheckpointReport::from_receipt_proof(proof)),
+            Title(title) => Self::Title(TitleReport::new(title)),
+            PastReceipt {
+                title,
+                receipt,
+                time_ms,
+            } => Self::Title(TitleReport::from_past_receipt(title, receipt, *time_ms)),
+            Portfolio(proof) => Self::Portfolio(PortfolioReport::new(proof)),
+            Batch(proof) => Self::Batch(CheckpointReport::from_batch_proof(proof, pledgee)),
+            Request(proof) => Self::Request(RequestReport::new(&proof.request)),
+            Acknowledgment(acknowledgment) => Self::Acknowledgment(ResultReport::new(
+                acknowledgment.result,
+                &acknowledgment.block.record,
+            )),
+            Site(proof) => Self::Site(CheckpointReport::new(
+                SiteReport::new(&proof.leaf),
+                &proof.checkpoint,
+            )),
+            Account(proof) => {
+                let account = &proof.leaf;
+                Self::Account(CheckpointReport::new(
+                    AccountReport { account },
+                    &proof.checkpoint,
+                ))
+            }
+            List(documents) => Self::List {
+                proofs: (documents.iter())
+                    .map(|document| DocumentReport::new(document, pledgee))
+                    .collect(),
+            },
+        }
+    }
+}

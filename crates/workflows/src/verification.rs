@@ -1,0 +1,251 @@
+//! Offline verification of a document of any kind against a [`Claim`].
+
+use std::collections::BTreeSet;
+
+use serde_json::value::RawValue;
+use vidalia_types::{
+    AccountProof, Acknowledgment, Receipt, ReceiptId, ReceiptProof, RequestId, SiteProof,
+};
+use vidalia_verify::{
+    BatchProof, Expectation, Freshness, PortfolioProof, RequestProof, Title, Verifier, VerifyError,
+    check_receipt_accounts, parse_document, parse_large_document, verify_account_proof,
+    verify_site_proof,
+};
+
+use crate::claim::{Claim, ClaimError, DocumentKind, build_malformed_error};
+
+/// A document that is authentic and establishes its claim.
+#[derive(Debug)]
+pub enum VerifiedDocument {
+    Receipt(Box<ReceiptProof>),
+    Title(Box<Title>),
+    /// The record of a title at `time_ms`.
+    PastReceipt {
+        title: Box<Title>,
+        receipt: Receipt,
+        time_ms: u64,
+    },
+    Portfolio(Box<PortfolioProof>),
+    Batch(Box<BatchProof>),
+    Request(Box<RequestProof>),
+    Acknowledgment(Box<Acknowledgment>),
+    Site(Box<SiteProof>),
+    Account(Box<AccountProof>),
+    /// Distinct requests, or all sites of one checkpoint.
+    List(Vec<Self>),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum DocumentError {
+    #[error(transparent)]
+    Claim(#[from] ClaimError),
+    #[error(transparent)]
+    Invalid(#[from] VerifyError),
+}
+
+type Result<T = VerifiedDocument, E = DocumentError> = std::result::Result<T, E>;
+
+impl VerifiedDocument {
+    pub fn get_kind(&self) -> DocumentKind {
+        match self {
+            Self::Receipt(_) => DocumentKind::Receipt,
+            Self::Title(_) | Self::PastReceipt { .. } => DocumentKind::Title,
+            Self::Portfolio(_) => DocumentKind::Portfolio,
+            Self::Batch(_) => DocumentKind::Batch,
+            Self::Request(_) => DocumentKind::Request,
+            Self::Acknowledgment(_) => DocumentKind::Acknowledgment,
+            Self::Site(_) => DocumentKind::Site,
+            Self::Account(_) => DocumentKind::Account,
+            Self::List(_) => DocumentKind::List,
+        }
+    }
+}
+
+/// Verifies the JSON `bytes` at the Unix time `now_ms`. Of a list, it verifies the proof of
+/// `claim.request` or `claim.site`, or else all.
+pub fn verify_document(verifier: &Verifier, bytes: &[u8], claim: &Claim, now_ms: u64) -> Result {
+    let check = DocumentCheck {
+        verifier,
+        claim,
+        freshness: claim.get_freshness(now_ms),
+    };
+    let document: &RawValue = serde_json::from_slice(bytes).map_err(build_malformed_error)?;
+    match serde_json::from_str::<Vec<&RawValue>>(document.get()) {
+        Ok(list) => check.verify_list(&list),
+        Err(_) => check.verify_object(bytes),
+    }
+}
+
+struct DocumentCheck<'a> {
+    verifier: &'a Verifier,
+    claim: &'a Claim,
+    freshness: Freshness,
+}
+
+/// Returns `subject`, which a document of `kind` requires as `option`.
+fn require_option<T>(kind: DocumentKind, option: &'static str, subject: Option<T>) -> Result<T> {
+    Ok(subject.ok_or(ClaimError::MissingOption { kind, option })?)
+}
+
+impl DocumentCheck<'_> {
+    fn verify_object(&self, bytes: &[u8]) -> Result {
+        let (kind, claim) = (DocumentKind::detect_kind(bytes)?, self.claim);
+        claim.check_options(kind)?;
+        let (verifier, freshness) = (self.verifier, self.freshness);
+        Ok(match kind {
+            DocumentKind::Receipt => {
+                let (expectation, proof) = (self.build_expectation(kind)?, parse_document(bytes)?);
+                verifier.verify_receipt_proof(&proof, &expectation)?;
+                VerifiedDocument::Receipt(proof.into())
+            }
+            DocumentKind::Title => self.verify_title(bytes)?,
+            DocumentKind::Portfolio => {
+                let account = require_option(kind, "account", claim.account)?;
+                let proof = parse_large_document(bytes)?;
+                verifier.verify_portfolio_proof(&proof, account, freshness)?;
+                VerifiedDocument::Portfolio(proof.into())
+            }
+            DocumentKind::Batch => self.verify_batch(bytes)?,
+            DocumentKind::Request => {
+                let id = require_option(kind, "request", claim.request)?;
+                self.verify_request(bytes, Some(id))?
+            }
+            DocumentKind::Acknowledgment => {
+                let id = require_option(kind, "request", claim.request)?;
+                let acknowledgment = parse_document(bytes)?;
+                verifier.verify_acknowledgment(&acknowledgment, &id)?;
+                VerifiedDocument::Acknowledgment(acknowledgment.into())
+            }
+            DocumentKind::Site => {
+                require_option(kind, "site", claim.site)?;
+                self.verify_site(bytes)?
+            }
+            DocumentKind::Account => {
+                let id = require_option(kind, "account", claim.account)?;
+                let proof = parse_document(bytes)?;
+                verify_account_proof(verifier.get_group_key(), &proof, id, freshness)?;
+                VerifiedDocument::Account(proof.into())
+            }
+            DocumentKind::List => unreachable!("an object is no list"),
+        })
+    }
+
+    fn build_expectation(&self, kind: DocumentKind) -> Result<Expectation> {
+        Ok(Expectation {
+            receipt: require_option(kind, "receipt", self.claim.receipt)?,
+            holder: self.claim.holder,
+            pledgee: self.claim.pledgee,
+            freshness: self.freshness,
+        })
+    }
+
+    fn verify_title(&self, bytes: &[u8]) -> Result {
+        let expectation = self.build_expectation(DocumentKind::Title)?;
+        let proof = parse_large_document(bytes)?;
+        let Some(time_ms) = self.claim.at_ms else {
+            let title = self.verifier.verify_title_proof(proof, &expectation)?;
+            return Ok(VerifiedDocument::Title(title.into()));
+        };
+        let (title, receipt) = (self.verifier).verify_title_at(proof, &expectation, time_ms)?;
+        Ok(VerifiedDocument::PastReceipt {
+            title: title.into(),
+            receipt,
+            time_ms,
+        })
+    }
+
+    /// Applies `holder` and `pledgee` to `claim.receipt`, or else to every receipt.
+    fn verify_batch(&self, bytes: &[u8]) -> Result {
+        let (proof, claim): (BatchProof, _) = (parse_large_document(bytes)?, self.claim);
+        let ids = proof.iterate_holdings().map(|holding| holding.receipt.id);
+        let ids: Vec<ReceiptId> = ids.chain(claim.receipt).collect();
+        (self.verifier).verify_batch_proof(&proof, &ids, self.freshness)?;
+        if ids.is_empty() {
+            let message = "expected at least one receipt".to_owned();
+            return Err(VerifyError::Incomplete(message).into());
+        }
+        for holding in proof.iterate_holdings() {
+            if claim.receipt.is_none_or(|id| id == holding.receipt.id) {
+                check_receipt_accounts(holding.receipt, claim.holder, None)?;
+                (claim.pledgee).map_or(Ok(()), |pledgee| holding.check_collateral(pledgee))?;
+            }
+        }
+        Ok(VerifiedDocument::Batch(proof.into()))
+    }
+
+    /// Verifies the proof of request `id`, or else of any request.
+    fn verify_request(&self, bytes: &[u8], id: Option<RequestId>) -> Result {
+        let proof: RequestProof = parse_large_document(bytes)?;
+        let id = id.unwrap_or(proof.request.result.request_id);
+        self.verifier.verify_request_proof(&proof, &id)?;
+        Ok(VerifiedDocument::Request(proof.into()))
+    }
+
+    /// Verifies the proof of `claim.site`, or else of any site.
+    fn verify_site(&self, bytes: &[u8]) -> Result {
+        let proof: SiteProof = parse_document(bytes)?;
+        let id = self.claim.site.unwrap_or(proof.leaf.id);
+        verify_site_proof(self.verifier.get_group_key(), &proof, id, self.freshness)?;
+        Ok(VerifiedDocument::Site(proof.into()))
+    }
+
+    fn verify_list_item(&self, bytes: &[u8]) -> Result {
+        let kind = DocumentKind::detect_kind(bytes)?;
+        if ![DocumentKind::Request, DocumentKind::Site].contains(&kind) {
+            return Err(build_malformed_error(MIXED_LIST).into());
+        }
+        self.claim.check_options(kind)?;
+        match kind {
+            DocumentKind::Site => self.verify_site(bytes),
+            _ => self.verify_request(bytes, self.claim.request),
+        }
+    }
+
+    fn verify_list(&self, list: &[&RawValue]) -> Result {
+        let results = (list.iter()).map(|item| self.verify_list_item(item.get().as_bytes()));
+        if self.claim.request.is_some() || self.claim.site.is_some() || list.is_empty() {
+            let empty = build_malformed_error("expected at least one proof");
+            return results.fold(Err(empty.into()), Result::or);
+        }
+        let documents = results.collect::<Result<Vec<_>>>()?;
+        let (mut sites, mut requests) = (Vec::new(), Vec::new());
+        for document in &documents {
+            match document {
+                VerifiedDocument::Site(proof) => sites.push(&**proof),
+                VerifiedDocument::Request(proof) => requests.push(proof.request.result.request_id),
+                _ => unreachable!("a list has only requests and sites"),
+            }
+        }
+        match (sites.is_empty(), requests.is_empty()) {
+            (true, _) => check_request_list(requests),
+            (_, true) => check_site_list(&sites),
+            _ => Err(build_malformed_error(MIXED_LIST)),
+        }?;
+        Ok(VerifiedDocument::List(documents))
+    }
+}
+
+const MIXED_LIST: &str = "expected a list of request or site proofs";
+
+/// Checks that the verified `proofs` are those of all sites at one checkpoint, by ascending id.
+fn check_site_list(proofs: &[&SiteProof]) -> Result<(), VerifyError> {
+    let (period, site_count) = (proofs[0].checkpoint.period, proofs[0].state.sites.size);
+    let ids = proofs.iter().map(|proof| u64::from(proof.leaf.id.0));
+    if !ids.eq(0..site_count) {
+        return Err(VerifyError::Incomplete(format!(
+            "expected each of the {site_count} sites once, by ascending id; --site verifies one"
+        )));
+    }
+    (proofs.iter())
+        .try_for_each(|proof| Freshness::Period(period).check_period(proof.checkpoint.period))
+}
+
+fn check_request_list(ids: Vec<RequestId>) -> Result<(), VerifyError> {
+    let mut seen_ids = BTreeSet::new();
+    let repeated_id = ids.into_iter().find(|id| !seen_ids.insert(*id));
+    repeated_id.map_or(Ok(()), |id| {
+        Err(build_malformed_error(format!(
+            "the list repeats request {id}"
+        )))
+    })
+}
