@@ -17,7 +17,8 @@ a model's check, not an outside audit.
 | | `durability` | After the faults, a receipt has no fresh proof, or one without an acknowledged commit. |
 | 2. One root per height | `equal_roots` | Statuses, blocks, acknowledgments, their parent roots or proofs disagree. |
 | 3. One signed root per period | `unique_period_root` | Two valid signatures cover different roots, whoever served them. |
-| 4. Checkpoints verify, and proofs match committed state | `checkpoint_validity`, `proof_validity` | An honest operator's response does not verify under the original key, or has another receipt or period. |
+| 4. Checkpoints verify, and proofs match committed state | `checkpoint_validity`, `proof_validity` | An honest operator's response does not verify under the original key, or has another receipt, period or nonce, or too low a height. |
+| | `nonce_freshness` | The block of a nonce is not after every block that the client knew before the call. |
 | | `period_content` | A period's root is not that of the last block before its end. |
 | | `proof_model` | A proved holder, pledgee or version is impossible in the model. |
 | | `immutable_fields` | The terms or any other field of a receipt changed. |

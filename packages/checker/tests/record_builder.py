@@ -2,12 +2,30 @@
 
 from py_arkworks_bls12381 import G1Point, G2Point, Scalar
 
-from vidalia_checker import protocol
-from vidalia_checker.ledger import Operation, ReceiptState, Write, decode_request, sign_write
+from vidalia_checker import block_proof, protocol
+from vidalia_checker.ledger import (
+    Operation,
+    ReceiptState,
+    Write,
+    compute_request_id,
+    decode_request,
+    sign_write,
+)
 from vidalia_checker.protocol import Json
 from vidalia_checker.record import Exchange, Header, Record, Trailer
 
 GROUP_SECRET = Scalar(12345)
+NONCE = "6e" * 32
+SITE = {
+    "id": 0,
+    "name": "North",
+    "warehouse": 0,
+    "limits": {"receipt_quota": 1, "account_quota": 1, "capacity_tonnes": 1, "is_active": True},
+    "next_serial": 1,
+    "receipt_count": 1,
+    "account_count": 1,
+    "totals": [],
+}
 REGISTRY_ID = "01" * 32
 OTHER_HASH = "ee" * 32
 INITIAL_STATE = ReceiptState(holder=1, pledgee=None, version=0)
@@ -59,7 +77,8 @@ def create_proof(
         "timestamp_ms": 100 * height,
         "receipts": create_tree_head(protocol.RECEIPT(receipt)),
         "terms": create_tree_head(protocol.TERMS(terms)),
-        **dict.fromkeys(("accounts", "sites", "blocks", "system"), create_tree_head(b"")),
+        "sites": create_tree_head(block_proof.SITE(SITE)),
+        **dict.fromkeys(("accounts", "blocks", "system"), create_tree_head(b"")),
     }
     checkpoint = create_checkpoint(period, protocol.compute_state_root(state))
     response = {
@@ -74,6 +93,38 @@ def create_proof(
     return Exchange("proof", {"receipt": 0}, 0, 200, response, checkpoint.sent_ms, lag_ms)
 
 
+def create_block_proof(height: int, receipt_state: ReceiptState, sent_ms: int) -> Exchange:
+    """Returns the answer to `NONCE` in block `height`."""
+    proof = create_proof(0, receipt_state, height=height).response
+    body = bytes.fromhex("0101ffff" + "00" * 12 + "010000000a" + NONCE)
+    result = create_submission(TRANSFER, height).response["acknowledgment"]["result"] | {
+        "request_id": compute_request_id(REGISTRY_ID, bytes(32), body).hex(),
+        "expires_at_ms": 0,
+    }
+    block = create_block(height, result) | {"state_root": proof["checkpoint"]["root"]}
+    page = {"receipts": [proof["receipt"]], "terms": [proof["terms"]], "sites": [SITE]}
+    response = {
+        "format_version": 1,
+        "block": block,
+        "signature": sign_message(protocol.encode_block_message(block), protocol.BLOCK_DST),
+        "state": proof["state"],
+        "pages": [page | {"receipt_nodes": [], "terms_nodes": [], "site_nodes": []}],
+        "nonce_proof": {"siblings": [], "key": "00" * 32, "result": result, "index": 0, "path": []},
+    }
+    return Exchange("block_proof", {"receipts": [0], "nonce": NONCE}, 0, 200, response, sent_ms, 60)
+
+
+def create_block(height: int, result: Json, timestamp_ms: int | None = None) -> Json:
+    record = {
+        "height": height,
+        "timestamp_ms": timestamp_ms or 100 * height,
+        "block_hash": OTHER_HASH,
+        "parent_state_root": f"{height - 1:064x}",
+        "results": create_tree_head(protocol.RESULT(result)),
+    }
+    return {"registry_id": REGISTRY_ID, "record": record, "state_root": f"{height:064x}"}
+
+
 def create_submission(
     write: Write, height: int, outcome: str = "committed", timestamp_ms: int | None = None
 ) -> Exchange:
@@ -86,14 +137,7 @@ def create_submission(
         "first_receipt": 0,
         "first_account": 0,
     }
-    block_record = {
-        "height": height,
-        "timestamp_ms": timestamp_ms or 100 * height,
-        "block_hash": OTHER_HASH,
-        "parent_state_root": f"{height - 1:064x}",
-        "results": create_tree_head(protocol.RESULT(result)),
-    }
-    block = {"registry_id": REGISTRY_ID, "record": block_record, "state_root": f"{height:064x}"}
+    block = create_block(height, result, timestamp_ms)
     acknowledgment = {
         "format_version": 1,
         "result": result,

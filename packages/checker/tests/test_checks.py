@@ -13,6 +13,7 @@ from record_builder import (
     REGISTRY_ID,
     TRANSFER,
     TRANSFERRED_STATE,
+    create_block_proof,
     create_checkpoint,
     create_proof,
     create_record,
@@ -43,12 +44,29 @@ STATUS_WITHOUT_STATE = replace(
     create_status(0), response={"height": 0, "state_root": None, "signing": False}
 )
 GENESIS_STATUS = create_status(0, OTHER_HASH, signing=False)
+BLOCK_PROOF = create_block_proof(30, TRANSFERRED_STATE, 2990)
 
 # By defect: the names of all checks that must fail, and the overrides of `create_record`.
 DEFECTS: dict[str, tuple[str, dict[str, Exchange | None]]] = {
     "acknowledgment of another request": (
         "acknowledgment_validity",
         {"extra": replace(SUBMISSION, response=REJECTION.response)},
+    ),
+    "block proof of another nonce": (
+        "proof_validity",
+        {"extra": replace(BLOCK_PROOF, parameters={"receipts": [0], "nonce": OTHER_HASH})},
+    ),
+    "block proof below its minimum height": (
+        "proof_validity",
+        {"extra": replace(BLOCK_PROOF, parameters={"receipts": [0], "min_height": 31})},
+    ),
+    "nonce in a block before an acknowledged one": (
+        "nonce_freshness",
+        {"extra": create_block_proof(22, INITIAL_STATE, 2600)},
+    ),
+    "block proof without an earlier commit": (
+        "proof_model",
+        {"extra": create_block_proof(30, INITIAL_STATE, 2990)},
     ),
     "duplicate executed": (
         "unique_outcome",
@@ -218,6 +236,11 @@ def test_accept_valid_record() -> None:
 def test_detect_defect(defect: str) -> None:
     expected_checks, overrides = DEFECTS[defect]
     assert list_failed_checks(create_record(**overrides)) == set(expected_checks.split())
+
+
+def test_accept_block_proofs_before_and_after_a_write() -> None:
+    earlier = create_block_proof(22, INITIAL_STATE, 2190)
+    assert not list_failed_checks(create_record(earlier=earlier, later=BLOCK_PROOF))
 
 
 def test_cover_every_check_with_a_defect() -> None:

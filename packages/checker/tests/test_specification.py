@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from vidalia_checker.block_proof import BlockQuery, verify_block_proof
 from vidalia_checker.ledger import Operation, Request, Write, decode_request, sign_write
 from vidalia_checker.protocol import Json, ProofQuery, VerificationError, Verifier
 
@@ -18,7 +19,7 @@ VERIFIER = Verifier(re.findall(r"\b[0-9a-f]{192}\b", SPECIFICATION)[0])
 
 def generate_mutations(value: Json) -> Iterator[Json]:
     """Yields copies of `value` with one field or element changed, added or removed."""
-    yield None
+    yield 0 if value is None else None
     if isinstance(value, dict):
         yield value | {"unknown_field": 0}
         for name, field in value.items():
@@ -29,9 +30,11 @@ def generate_mutations(value: Json) -> Iterator[Json]:
         for index, element in enumerate(value):
             for mutation in generate_mutations(element):
                 yield [*value[:index], mutation, *value[index + 1 :]]
+    elif isinstance(value, bool):
+        yield not value
     elif isinstance(value, int):
         yield from (value + 1, float(value))
-    else:
+    elif value is not None:
         yield value[:-1] + ("1" if value.endswith("0") else "0")
 
 
@@ -58,3 +61,15 @@ def test_encode_example_request() -> None:
     assert encoding.hex() == "".join(parts)
     expected = Request(request_id, write, has_valid_signature=True, has_signer_key=False)
     assert decode_request(encoding, "01" * 32) == expected
+
+
+def test_accept_shared_block_proof_and_reject_mutations() -> None:
+    vectors = json.loads((Path(__file__).parents[2] / "vectors/blocks.json").read_bytes())
+    document, verifier = vectors["documents"]["by_nonce"], Verifier(vectors["group_key"])
+    proof = json.loads(document["text"])
+    query = BlockQuery(document["receipts"], nonce=document["nonce"])
+    assert verify_block_proof(verifier, proof, query) == proof
+    for mutation in generate_mutations(proof):
+        if json.dumps(mutation) != json.dumps(proof):  # An empty list has no shorter form.
+            with pytest.raises(VerificationError):
+                verify_block_proof(verifier, mutation, query)

@@ -125,7 +125,25 @@ def check_checkpoint_validity(evidence: Evidence) -> Iterator[str]:
 
 
 def check_proof_validity(evidence: Evidence) -> Iterator[str]:
-    return describe_invalid_responses(evidence, "proof")
+    return describe_invalid_responses(evidence, "proof", "block_proof")
+
+
+def check_nonce_freshness(evidence: Evidence) -> Iterator[str]:
+    """Requires that the block of a nonce follows every block that was known before the call."""
+    known_blocks = sorted(
+        [
+            (received_ms, execution.position[0])
+            for executions in evidence.executions.values()
+            for execution, received_ms in executions.items()
+        ]
+        + [(record.received_ms, record.state["height"]) for record in evidence.records]
+    )
+    max_heights = [0, *itertools.accumulate((height for _, height in known_blocks), max)]
+    for proof in evidence.block_proofs:
+        known_height = max_heights[bisect.bisect_left(known_blocks, (proof.sent_ms, 0))]
+        height = proof.response["block"]["record"]["height"]
+        if "nonce" in proof.parameters and height <= known_height:
+            yield f"a nonce of {proof.sent_ms} has height {height}, but {known_height} was known"
 
 
 def check_period_content(evidence: Evidence) -> Iterator[str]:
@@ -156,14 +174,11 @@ def check_proof_model(evidence: Evidence) -> Iterator[str]:
 
 def check_immutable_fields(evidence: Evidence) -> Iterator[str]:
     initial_fields: dict[int, object] = {}
-    for proof in evidence.proofs:
-        receipt = proof.response["receipt"]
-        fields = (
-            receipt | dict.fromkeys(("holder", "pledgee", "version")),
-            proof.response["terms"],
-        )
+    for record in evidence.records:
+        receipt = record.receipt
+        fields = (receipt | dict.fromkeys(("holder", "pledgee", "version")), record.terms)
         if initial_fields.setdefault(receipt["id"], fields) != fields:
-            yield f"the terms or an immutable field of {receipt} changed at {proof.received_ms}"
+            yield f"the terms or an immutable field of {receipt} changed at {record.received_ms}"
 
 
 def check_checkpoint_lag(evidence: Evidence) -> Iterator[str]:
@@ -285,6 +300,7 @@ CHECKS: dict[str, list[Callable[[Evidence], Iterator[str]]]] = {
     "4": [
         check_checkpoint_validity,
         check_proof_validity,
+        check_nonce_freshness,
         check_period_content,
         check_proof_model,
         check_immutable_fields,

@@ -4,6 +4,7 @@ import functools
 from collections import defaultdict
 from dataclasses import dataclass
 
+from .block_proof import BlockQuery, list_records, verify_block_proof
 from .ledger import Request, decode_request
 from .protocol import (
     U64,
@@ -39,6 +40,16 @@ class Execution:
     expires_at_ms: int
 
 
+@dataclass(frozen=True)
+class ProvedRecord:
+    """A receipt and its terms in `state`, from a checkpoint proof or a block proof."""
+
+    state: Json
+    receipt: Json
+    terms: Json
+    received_ms: int
+
+
 def is_status_without_state(exchange: Exchange) -> bool:
     """Returns whether `exchange` is the only response that may have a null `state_root`."""
     response = exchange.response
@@ -68,6 +79,8 @@ class Evidence:
         self.period_roots: dict[int, set[str]] = defaultdict(set)
         self.period_received_ms: dict[int, int] = {}
         self.proofs: list[Exchange] = []
+        self.block_proofs: list[Exchange] = []
+        self.records: list[ProvedRecord] = []
         self.root_reports: list[Exchange] = []
         self.invalid_responses: list[tuple[Exchange, str]] = []
         for exchange in sorted(record.exchanges, key=lambda exchange: exchange.received_ms):
@@ -121,6 +134,19 @@ class Evidence:
                 self.roots[state["height"]].setdefault(checkpoint["root"], "a proof")
                 self.timestamps_ms[state["height"]] = state["timestamp_ms"]
                 self.proofs.append(exchange)
+                self.records.append(
+                    ProvedRecord(
+                        state, response["receipt"], response["terms"], exchange.received_ms
+                    )
+                )
+            case "block_proof":
+                verify_block_proof(self.verifier, response, BlockQuery(**parameters))
+                self.add_block(response["block"], "a block proof")
+                self.block_proofs.append(exchange)
+                self.records += [
+                    ProvedRecord(response["state"], receipt, terms, exchange.received_ms)
+                    for receipt, terms in list_records(response)
+                ]
             case "status" | "block" if self.is_honest(exchange):
                 self.add_root_report(exchange)
 
@@ -148,6 +174,10 @@ class Evidence:
         position = (height, acknowledgment["index"])
         execution = Execution(position, timestamp_ms, result["outcome"], result["expires_at_ms"])
         self.executions.setdefault(result["request_id"], {}).setdefault(execution, received_ms)
-        self.roots[height].setdefault(block["state_root"], "an acknowledgment")
+        self.add_block(block, "an acknowledgment")
+
+    def add_block(self, block: Json, source: str) -> None:
+        height, timestamp_ms = block["record"]["height"], block["record"]["timestamp_ms"]
+        self.roots[height].setdefault(block["state_root"], source)
         self.roots[height - 1].setdefault(block["record"]["parent_state_root"], "a child block")
         self.timestamps_ms[height] = timestamp_ms

@@ -50,8 +50,7 @@ class Request:
     has_signer_key: bool
 
 
-def get_receipt_state(proof: Json) -> ReceiptState:
-    receipt = proof["receipt"]
+def get_receipt_state(receipt: Json) -> ReceiptState:
     return ReceiptState(receipt["holder"], receipt["pledgee"], receipt["version"])
 
 

@@ -87,6 +87,7 @@ def encode_path(value: Json) -> bytes:
 
 
 U8, U16, U32, U64 = map(define_integer, (1, 2, 4, 8))
+UNIT = define_enumeration("gram centipound")
 TREE_HEAD = define_structure(root=encode_hash, size=U64)
 STATE = define_structure(
     format_version=encode_version,
@@ -104,7 +105,7 @@ RECEIPT = define_structure(
     terms_index=U32,
     site=U32,
     commodity=U16,
-    unit=define_enumeration("gram centipound"),
+    unit=UNIT,
     status=define_enumeration("active split cancelled"),
 )
 TERMS = define_structure(index=U32, site=U32, serial=U64, text=encode_bytes)
@@ -255,9 +256,11 @@ class Verifier:
             acknowledgment["path"],
             block["record"]["results"],
         )
-        signature = decode_hex(acknowledgment["signature"])
+        self.verify_block_signature(block, acknowledgment["signature"])
+        return acknowledgment
+
+    def verify_block_signature(self, block: Json, signature: str) -> None:
         require_condition(
-            self.is_signature_valid(encode_block_message(block), BLOCK_DST, signature),
+            self.is_signature_valid(encode_block_message(block), BLOCK_DST, decode_hex(signature)),
             f"invalid signature of block {block['record']['height']}",
         )
-        return acknowledgment

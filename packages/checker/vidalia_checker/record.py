@@ -9,7 +9,7 @@ from typing import Literal, TextIO
 from .protocol import Json
 
 FORMAT_VERSION = 1
-Route = Literal["submit", "result", "proof", "checkpoint", "status", "block"]
+Route = Literal["submit", "result", "proof", "block_proof", "checkpoint", "status", "block"]
 
 
 @dataclass

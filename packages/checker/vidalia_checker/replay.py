@@ -26,20 +26,18 @@ class Observation:
 
 def collect_observations(evidence: Evidence) -> dict[int, list[Observation]]:
     observations = defaultdict(list)
-    for exchange in evidence.proofs:
-        proof, state = exchange.response, exchange.response["state"]
-        position = (state["height"], END_OF_BLOCK_INDEX)
-        observations[proof["receipt"]["id"]].append(
-            Observation(
-                position, state["timestamp_ms"], exchange.received_ms, get_receipt_state(proof)
-            )
+    for record in evidence.records:
+        position = (record.state["height"], END_OF_BLOCK_INDEX)
+        content = get_receipt_state(record.receipt)
+        observations[record.receipt["id"]].append(
+            Observation(position, record.state["timestamp_ms"], record.received_ms, content)
         )
     for request_id, executions in evidence.executions.items():
         request = evidence.requests[request_id]
         for execution, received_ms in executions.items():
-            content = (request, execution.outcome)
+            result = (request, execution.outcome)
             observations[request.write.receipt].append(
-                Observation(execution.position, execution.timestamp_ms, received_ms, content)
+                Observation(execution.position, execution.timestamp_ms, received_ms, result)
             )
     return observations
 

@@ -71,6 +71,10 @@ def check_record(record: Record, assumptions: Assumptions) -> dict[str, Json]:
         "outcomes": Counter(min(executions).outcome for executions in evidence.executions.values()),
         "unknown_outcome_count": len(evidence.list_unknown_requests()),
         "proof_count": len(evidence.proofs),
+        "block_proof_count": Counter(
+            "nonce" if "nonce" in proof.parameters else "min_height"
+            for proof in evidence.block_proofs
+        ),
         "root_report_count": len(evidence.root_reports),
         "period_count": len(checks.list_periods(evidence)),
         "checkpoint_lag_ms": summarize_samples(

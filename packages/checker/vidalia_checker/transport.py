@@ -44,6 +44,10 @@ def format_path(route: Route, parameters: dict[str, Json]) -> str:
                 f"&{name}={value}" for name, value in parameters.items() if name != "receipt"
             )
             return f"/v1/receipts/{parameters['receipt']}/proof?wait_ms={WAIT_MS}{query}"
+        case "block_proof":
+            name = "nonce" if "nonce" in parameters else "min_height"
+            [receipt] = parameters["receipts"]
+            return f"/v1/receipts/{receipt}/block-proof?wait_ms={WAIT_MS}&{name}={parameters[name]}"
         case "checkpoint" if parameters:
             return f"/v1/checkpoints/{parameters['period']}?wait_ms={WAIT_MS}"
         case "checkpoint":

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import secrets
 from collections import deque
 from dataclasses import replace
 
@@ -34,7 +35,7 @@ class ReceiptWorkload:
         self.receipt: int = initial_proof["receipt"]["id"]
         self.registry_id: str = initial_proof["state"]["registry_id"]
         self.account_count: int = initial_proof["state"]["accounts"]["size"]
-        self.state = get_receipt_state(initial_proof)
+        self.state = get_receipt_state(initial_proof["receipt"])
         self.past_requests: deque[bytes] = deque(maxlen=24)
         # The requests without an outcome, each of which may have committed.
         self.unknown_requests: dict[bytes, Request] = {}
@@ -149,7 +150,7 @@ class ReceiptWorkload:
         if not all(acknowledgments):
             min_period = expiry_ms // PERIOD_MS
             if proof := await self.client.fetch_proof(self.receipt, min_period, self.end_ms):
-                self.state = get_receipt_state(proof)
+                self.state = get_receipt_state(proof["receipt"])
                 await self.fetch_missing_acknowledgments(self.state.version, self.end_ms)
             for encoding in encodings:
                 self.replay_request(encoding)
@@ -160,3 +161,6 @@ class ReceiptWorkload:
         if random.random() < 0.4:
             min_period = acknowledgments[0]["block"]["record"]["timestamp_ms"] // PERIOD_MS
             self.transport.start_calls("proof", {"receipt": self.receipt, "min_period": min_period})
+        height = max(item["block"]["record"]["height"] for item in acknowledgments)
+        query = random.choice([{"min_height": height}, {"nonce": secrets.token_hex(32)}])
+        self.transport.start_calls("block_proof", {"receipts": [self.receipt], **query})

@@ -1,5 +1,6 @@
 /** The period that a read requires, and what a wrong clock does to it. */
 
+import { MAX_CLOCK_LEAD_MS } from "./block-proof.js";
 import { type DeviceClock, MEASUREMENT_TIMEOUT_MS, describeOffset } from "./clock.js";
 import { U64, checkFieldNames } from "./codec.js";
 import { UnavailableError } from "./errors.js";
@@ -17,8 +18,6 @@ import type { Acknowledgment } from "./formats.js";
 import type { OperatorPool } from "./operator-pool.js";
 import { TimeFloor } from "./time-floor.js";
 
-/** A committed block's timestamp is at most this far ahead of a correct clock. */
-const MAX_CLOCK_LEAD_MS = 500;
 /** While periods are signed on time, the latest checkpoint is at most this many periods old. */
 const MAX_LATEST_AGE_PERIODS = 3n;
 /** With a correct clock and periods that are signed on time, a live read ends within this time. */

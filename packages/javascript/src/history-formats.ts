@@ -85,7 +85,7 @@ export const TITLE_PROOF = defineStruct({
 });
 export type TitleProof = ValueOf<typeof TITLE_PROOF>;
 
-const PROOF_PAGE = defineStruct({
+export const PROOF_PAGE = defineStruct({
   receipts: defineList(RECEIPT),
   receipt_nodes: PATH,
   terms: defineList(TERMS),

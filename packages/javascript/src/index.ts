@@ -1,5 +1,11 @@
 /** Verification of Vidalia checkpoints, proofs and acknowledgments, and a client with failover. */
 
+export {
+  type BlockFreshness,
+  type BlockProof,
+  type KnownBlock,
+  MAX_BLOCK_AGE_MS,
+} from "./block-proof.js";
 export { type Change, listChanges } from "./changes.js";
 export { Client, type ClientOptions, type SubmitResult } from "./client.js";
 export type { JsonInput } from "./codec.js";

@@ -18,6 +18,9 @@ import { checkPath, checkState } from "./statement.js";
 
 const COUNTS_COMMITMENT_INDEX = 3n;
 
+/** A batch proof or a block proof. */
+type PagedProof = Pick<BatchProof, "state" | "pages">;
+
 export interface Holding {
   readonly receipt: Receipt;
   readonly terms: Terms;
@@ -36,12 +39,19 @@ export function checkAscending(ids: readonly bigint[]): void {
     throwMalformed("receipts", "strictly ascending ids");
 }
 
-export function listReceipts({ pages }: BatchProof): Receipt[] {
+export function listReceipts({ pages }: PagedProof): Receipt[] {
   return pages.flatMap((page) => page.receipts);
 }
 
+/** Checks that `proof` has exactly the receipts of the ascending ids `expected`. */
+export function checkReceiptSet(proof: PagedProof, expected: readonly bigint[]): void {
+  const actual = listReceipts(proof);
+  checkEqual("wrong_receipt", "a receipt count of", expected.length, actual.length);
+  actual.forEach(({ id }, index) => checkEqual("wrong_receipt", "receipt", expected[index], id));
+}
+
 /** Returns the receipts of a verified proof with their terms and sites, by ascending id. */
-export function listHoldings(proof: BatchProof | PortfolioProof): Holding[] {
+export function listHoldings(proof: PagedProof | PortfolioProof): Holding[] {
   return ("pages" in proof ? proof : proof.receipts).pages.flatMap((page) => {
     const terms = new Map(page.terms.map((entry) => [entry.index, entry]));
     const sites = new Map(page.sites.map((site) => [site.id, site]));
@@ -73,7 +83,7 @@ export function findCollateralError(
   }
 }
 
-export function checkCollateral(proof: BatchProof, pledgee: number): void {
+export function checkCollateral(proof: PagedProof, pledgee: number): void {
   U32.parseValue(pledgee, "pledgee");
   for (const holding of listHoldings(proof)) {
     const error = findCollateralError(holding, pledgee);
@@ -93,7 +103,7 @@ export function isInPortfolio({ status, holder, pledgee }: Receipt, account: num
 }
 
 /** Checks that the receipts of `proof` are distinct and, with their terms and sites, in its state. */
-export function checkPages(proof: BatchProof): void {
+export function checkPages(proof: PagedProof): void {
   checkAscending(listReceipts(proof).map(({ id }) => id));
   for (const page of proof.pages) {
     const checkLeaves = <T>(

@@ -1,4 +1,4 @@
-/** The checks that tie a leaf to the root of a checkpoint. */
+/** The checks that tie a leaf to a signed root. */
 
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 
@@ -13,10 +13,14 @@ export function checkFormatVersion({ format_version }: { format_version: number 
 }
 
 export function checkState(proof: SignedState): void {
+  checkStateRoot(proof, proof.checkpoint.root);
+}
+
+export function checkStateRoot(proof: Omit<SignedState, "checkpoint">, expected: string): void {
   checkFormatVersion(proof);
   checkFormatVersion(proof.state);
   const stateRoot = hashParts(STATE_PREFIX, STATE_SUMMARY.encodeValue(proof.state));
-  checkEqual("state_root", "state root", proof.checkpoint.root, stateRoot);
+  checkEqual("state_root", "state root", expected, stateRoot);
 }
 
 export function checkPath(

@@ -3,8 +3,15 @@
 import { numberToBytesBE } from "@noble/curves/utils.js";
 import { concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 
+import {
+  BLOCK_PROOF,
+  type BlockFreshness,
+  type BlockProof,
+  checkBlockFreshness,
+  parseBlockFreshness,
+} from "./block-proof.js";
 import { type Codec, type JsonInput, U32, parseInput } from "./codec.js";
-import { checkEqual } from "./errors.js";
+import { VerifyError, checkEqual } from "./errors.js";
 import {
   type Expectation,
   type Freshness,
@@ -45,8 +52,14 @@ import {
   TITLE_PROOF,
 } from "./history-formats.js";
 import { MAX_LARGE_DOCUMENT_BYTES } from "./json.js";
-import { checkCollateral, checkPages, checkPortfolio, listReceipts, sortIds } from "./portfolio.js";
-import { checkFormatVersion, checkPath, checkState } from "./statement.js";
+import {
+  checkCollateral,
+  checkPages,
+  checkPortfolio,
+  checkReceiptSet,
+  sortIds,
+} from "./portfolio.js";
+import { checkFormatVersion, checkPath, checkState, checkStateRoot } from "./statement.js";
 import { type Title, checkExecution, checkInclusion, checkTitle, findReceiptAt } from "./title.js";
 
 const CHECKPOINT_DST = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
@@ -187,9 +200,7 @@ export class Verifier {
     const [proof, expected] = [parseLargeInput(BATCH_PROOF, input), sortIds(receipts)];
     checkPages(proof);
     this.#checkSignedState(proof, freshness);
-    const actual = listReceipts(proof);
-    checkEqual("wrong_receipt", "a receipt count of", expected.length, actual.length);
-    actual.forEach(({ id }, index) => checkEqual("wrong_receipt", "receipt", expected[index], id));
+    checkReceiptSet(proof, expected);
     return proof;
   }
 
@@ -201,6 +212,40 @@ export class Verifier {
     freshness: Freshness = {},
   ): BatchProof {
     const proof = this.verifyBatchProof(input, receipts, freshness);
+    checkCollateral(proof, pledgee);
+    return proof;
+  }
+
+  /**
+   * Verifies that a block proof has exactly `receipts`, which may be in any order, in a block of
+   * `freshness`. The error `unknown_receipt` is proved like a success.
+   */
+  verifyBlockProof(
+    input: JsonInput,
+    receipts: readonly Integer[],
+    freshness: BlockFreshness,
+  ): BlockProof {
+    const [rule, ids] = [parseBlockFreshness(freshness), sortIds(receipts)];
+    const proof = parseLargeInput(BLOCK_PROOF, input);
+    checkPages(proof);
+    checkStateRoot(proof, proof.block.state_root);
+    this.#checkBlockSignature(proof.block, proof.signature);
+    checkBlockFreshness(proof, rule, this.getTimeMs());
+    const existing = ids.filter((id) => id < proof.state.receipts.size);
+    checkReceiptSet(proof, existing);
+    if (existing.length === ids.length) return proof;
+    const message = `receipt ${ids[existing.length]} does not exist in the proved state`;
+    throw new VerifyError("unknown_receipt", message);
+  }
+
+  /** Like `verifyCollateral`, for a block proof. */
+  verifyBlockCollateral(
+    input: JsonInput,
+    receipts: readonly Integer[],
+    pledgee: number,
+    freshness: BlockFreshness,
+  ): BlockProof {
+    const proof = this.verifyBlockProof(input, receipts, freshness);
     checkCollateral(proof, pledgee);
     return proof;
   }

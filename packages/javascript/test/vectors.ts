@@ -13,6 +13,10 @@ export interface Arguments {
   id?: number;
   at_ms?: number;
   receipts?: number[];
+  nonce?: string;
+  height?: number;
+  min_height?: number;
+  min_timestamp_ms?: number;
 }
 
 export interface Case extends Partial<Arguments> {
@@ -53,6 +57,8 @@ export const VECTORS = readVectorFile("vectors.json") as Arguments & {
 
 export const HISTORY_VECTORS = readVectorFile("history.json") as typeof VECTORS;
 
+export const BLOCK_VECTORS = readVectorFile("blocks.json") as typeof VECTORS;
+
 export const COMMITTEE_VECTORS = readVectorFile("committee.json") as {
   proof: object;
   answers: (Record<
@@ -62,7 +68,8 @@ export const COMMITTEE_VECTORS = readVectorFile("committee.json") as {
 };
 
 export function getDocument(name: string): Document {
-  const document = VECTORS.documents[name] ?? HISTORY_VECTORS.documents[name];
+  const document =
+    VECTORS.documents[name] ?? HISTORY_VECTORS.documents[name] ?? BLOCK_VECTORS.documents[name];
   if (document === undefined) throw new Error(`no document ${name}`);
   return document;
 }

@@ -1,11 +1,12 @@
 import json
 import random
+from dataclasses import replace
 from typing import Any
 
 import pytest
 
 import vidalia
-from vectors import FEED_CASES, HISTORY_VECTORS, TEXTS, VECTORS
+from vectors import BLOCK_VECTORS, FEED_CASES, HISTORY_VECTORS, TEXTS, VECTORS
 from vidalia import AccountKey, Verifier, VerifyError, format_json
 from vidalia.codec import parse_struct
 from vidalia.feed import parse_change_page
@@ -13,10 +14,25 @@ from vidalia.feed import parse_change_page
 VERIFIER = Verifier(VECTORS["group_key"], get_time_ms=lambda: VECTORS["now_ms"])
 
 
-def run_case(case: dict[str, Any]) -> None:
-    merged = (
-        VECTORS | (VECTORS["documents"] | HISTORY_VECTORS["documents"])[case["document"]] | case
+DOCUMENTS = VECTORS["documents"] | HISTORY_VECTORS["documents"] | BLOCK_VECTORS["documents"]
+
+
+def select_block_freshness(merged: dict[str, Any]) -> dict[str, Any]:
+    if "nonce" in merged:
+        return {"nonce": bytes.fromhex(merged["nonce"])}
+    if "height" in merged:
+        return {"height": merged["height"]}
+    if "min_timestamp_ms" not in merged:
+        return {"min_height": merged["min_height"]}
+    known = parse_struct(vidalia.BlockProof, merged["text"], "proof")
+    record = replace(
+        known.block.record, height=merged["min_height"], timestamp_ms=merged["min_timestamp_ms"]
     )
+    return {"after": replace(known, block=replace(known.block, record=record))}
+
+
+def run_case(case: dict[str, Any]) -> None:
+    merged = VECTORS | DOCUMENTS[case["document"]] | case
     offset, removed_length, inserted = case.get("edit", [0, 0, ""])
     text = merged["text"][:offset] + inserted + merged["text"][offset + removed_length :]
     verifier = Verifier(merged["group_key"], get_time_ms=lambda: merged["now_ms"])
@@ -27,6 +43,11 @@ def run_case(case: dict[str, Any]) -> None:
     if "id" in merged:
         arguments["site" if merged["kind"] == "site_proof" else "account"] = merged["id"]
     kind = "collateral" if {"receipts", "pledgee"} <= names else merged["kind"]
+    if merged["kind"] == "block_proof":
+        kind = "block_collateral" if "pledgee" in names else kind
+        arguments |= select_block_freshness(merged)
+    if kind == "receipt_proof":
+        arguments.pop("receipts", None)
     verified = getattr(verifier, f"verify_{kind}")(text, **arguments)
     assert json.loads(format_json(getattr(verified, "proof", verified))) == json.loads(
         text.encode()
@@ -35,7 +56,7 @@ def run_case(case: dict[str, Any]) -> None:
 
 @pytest.mark.parametrize(
     "case",
-    VECTORS["cases"] + HISTORY_VECTORS["cases"],
+    VECTORS["cases"] + HISTORY_VECTORS["cases"] + BLOCK_VECTORS["cases"],
     ids=lambda case: f"{case['document']}: {case['name']}",
 )
 def test_return_expected_result(case: dict[str, Any]) -> None:
@@ -131,3 +152,13 @@ def test_refuse_time_of_title_that_is_no_integer() -> None:
     text = HISTORY_VECTORS["documents"]["generated_title"]["text"]
     with pytest.raises(VerifyError, match="at_ms"):
         VERIFIER.verify_title_proof(text, receipt=0, at_ms=False)
+
+
+@pytest.mark.parametrize(
+    "freshness", [{}, {"nonce": "6e" * 32}, {"nonce": b"n" * 32, "height": 7}, {"after": 7}]
+)
+def test_verify_no_block_proof_without_exactly_one_rule(freshness: dict[str, Any]) -> None:
+    document = DOCUMENTS["by_nonce"]
+    with pytest.raises(VerifyError) as error:
+        VERIFIER.verify_block_proof(document["text"], document["receipts"], **freshness)
+    assert error.value.code == "malformed"

@@ -1,5 +1,6 @@
 """Verification of Vidalia checkpoints, proofs and acknowledgments, and a client with failover."""
 
+from vidalia.block_proof import MAX_BLOCK_AGE_MS, BlockProof
 from vidalia.changes import Change, list_changes
 from vidalia.client import Client, SubmitResult
 from vidalia.conventions import (
@@ -67,6 +68,7 @@ from vidalia.tracker import (
 from vidalia.verifier import Verifier
 
 __all__ = [
+    "MAX_BLOCK_AGE_MS",
     "MAX_CHECKPOINT_AGE_MS",
     "AccountKey",
     "AccountProof",
@@ -75,6 +77,7 @@ __all__ = [
     "AccountUpdate",
     "Acknowledgment",
     "BatchProof",
+    "BlockProof",
     "Cancel",
     "Change",
     "ChangePage",

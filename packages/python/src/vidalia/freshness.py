@@ -7,6 +7,7 @@ from functools import reduce
 from threading import Event, Lock, Timer
 from typing import TypeVar
 
+from vidalia.block_proof import MAX_CLOCK_LEAD_MS
 from vidalia.clock import DeviceClock, describe_offset
 from vidalia.codec import U64_CODEC, require_object
 from vidalia.errors import UnavailableError, VerifyError
@@ -27,8 +28,6 @@ from vidalia.transport import WAIT_MS
 
 T = TypeVar("T")
 
-_MAX_CLOCK_LEAD_MS = 500
-"""A committed block's timestamp is at most this far ahead of a correct clock."""
 _MAX_LATEST_AGE_PERIODS = 3
 """While periods are signed on time, the latest checkpoint is at most this many periods old."""
 _MAX_LIVE_READ_S = 5
@@ -110,7 +109,7 @@ class FreshReader:
             device_ms, later_ms = self._clock.get_time_ms(), self._get_later_time_ms()
             lead_ms = self._floor.check_lead(self._pool.timeout_s - (time.monotonic() - started_at))
             floor_ms = device_ms + lead_ms + self._floor.delay_ms
-            timestamp_ms = max(later_ms, floor_ms) + _MAX_CLOCK_LEAD_MS
+            timestamp_ms = max(later_ms, floor_ms) + MAX_CLOCK_LEAD_MS
         else:
             timestamp_ms = after.block.record.timestamp_ms
         min_period = U64_CODEC.parse_value(min_period, "min_period")

@@ -4,6 +4,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from itertools import pairwise
 
+from vidalia.block_proof import BlockProof
 from vidalia.codec import U32_CODEC, encode_struct, raise_malformed
 from vidalia.errors import VerifyError, check_equal
 from vidalia.expectation import OMITTED, check_accounts
@@ -47,14 +48,20 @@ def check_ascending(ids: Iterable[int]) -> None:
         raise_malformed("receipts", "strictly ascending ids")
 
 
-def list_receipts(proof: BatchProof) -> list[Receipt]:
+def list_receipts(proof: BatchProof | BlockProof) -> list[Receipt]:
     return [receipt for page in proof.pages for receipt in page.receipts]
 
 
-def list_holdings(proof: BatchProof | PortfolioProof) -> list[Holding]:
+def check_receipt_set(proof: BatchProof | BlockProof, expected: Iterable[int]) -> None:
+    if ids := set(expected) ^ {receipt.id for receipt in list_receipts(proof)}:
+        message = f"receipt {ids.pop()!r} is either missing or not expected"
+        raise VerifyError("wrong_receipt", message)
+
+
+def list_holdings(proof: BatchProof | BlockProof | PortfolioProof) -> list[Holding]:
     """Returns the receipts of a verified proof with their terms and sites, by ascending id."""
     holdings = []
-    for page in (proof if isinstance(proof, BatchProof) else proof.receipts).pages:
+    for page in (proof.receipts if isinstance(proof, PortfolioProof) else proof).pages:
         terms = {entry.index: entry for entry in page.terms}
         sites = {site.id: site for site in page.sites}
         holdings += [
@@ -73,7 +80,7 @@ def list_collateral(portfolio: PortfolioProof) -> list[Holding]:
     ]
 
 
-def check_collateral(proof: BatchProof, pledgee: int) -> None:
+def check_collateral(proof: BatchProof | BlockProof, pledgee: int) -> None:
     U32_CODEC.parse_value(pledgee, "pledgee")
     for holding in list_holdings(proof):
         if error := holding.find_collateral_error(pledgee):
@@ -84,7 +91,7 @@ def is_in_portfolio(receipt: Receipt, account: int) -> bool:
     return receipt.status == "active" and account in (receipt.holder, receipt.pledgee)
 
 
-def check_pages(proof: BatchProof) -> None:
+def check_pages(proof: BatchProof | BlockProof) -> None:
     """Checks that the receipts are distinct and, with their terms and sites, in `proof.state`."""
     check_ascending(receipt.id for receipt in list_receipts(proof))
     for page in proof.pages:

@@ -4,6 +4,7 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from typing import TypeVar, cast
 
+from vidalia.block_proof import BlockFreshness, BlockProof
 from vidalia.codec import (
     HASH_CODEC,
     U32_CODEC,
@@ -38,8 +39,8 @@ from vidalia.formats import (
 from vidalia.group_key import GroupKey
 from vidalia.history_formats import BatchProof, PortfolioProof, RequestProof, TitleProof
 from vidalia.json_text import MAX_LARGE_DOCUMENT_BYTES, parse_json
-from vidalia.portfolio import check_collateral, check_pages, check_portfolio, list_receipts
-from vidalia.statement import check_format_version, check_path, check_state
+from vidalia.portfolio import check_collateral, check_pages, check_portfolio, check_receipt_set
+from vidalia.statement import check_format_version, check_path, check_state, check_state_root
 from vidalia.title import Title, check_execution, check_inclusion, check_title
 
 T = TypeVar("T")
@@ -187,9 +188,7 @@ class Verifier:
         proof = _parse_large_proof(BatchProof, document)
         check_pages(proof)
         self._check_signed_state(proof, period)
-        if ids := set(receipts) ^ {receipt.id for receipt in list_receipts(proof)}:
-            message = f"receipt {ids.pop()!r} is either missing or not expected"
-            raise VerifyError("wrong_receipt", message)
+        check_receipt_set(proof, receipts)
         return proof
 
     def verify_collateral(
@@ -202,6 +201,56 @@ class Verifier:
     ) -> BatchProof:
         """Also requires active receipts, pledged to `pledgee`, at sites in good standing."""
         proof = self.verify_batch_proof(document, receipts, period=period)
+        check_collateral(proof, pledgee)
+        return proof
+
+    def verify_block_proof(
+        self,
+        document: JsonInput,
+        receipts: Sequence[int],
+        *,
+        nonce: bytes | None = None,
+        after: Acknowledgment | BlockProof | None = None,
+        min_height: int | None = None,
+        height: int | None = None,
+    ) -> BlockProof:
+        """Verifies that a block proof has exactly `receipts`, under exactly one rule of freshness.
+
+        - `nonce`: a block that was proposed after the caller drew these 32 bytes.
+        - `after`, `min_height`: a block of the last 2 s that is not before that one.
+        - `height`: exactly that block, whatever its age. The proof then says only when it held.
+
+        The error `unknown_receipt` is proved like a success.
+        """
+        freshness = BlockFreshness(nonce, after, min_height, height)
+        ids = {U64_CODEC.parse_value(receipt, "receipt") for receipt in receipts}
+        proof = _parse_large_proof(BlockProof, document)
+        check_pages(proof)
+        check_state_root(proof.format_version, proof.state, proof.block.state_root)
+        self._check_block_signature(proof.block, proof.signature)
+        freshness.check_proof(proof, self.get_time_ms())
+        unknown = {receipt for receipt in ids if receipt >= proof.state.receipts.size}
+        check_receipt_set(proof, ids - unknown)
+        if unknown:
+            message = f"receipt {min(unknown)} does not exist in the proved state"
+            raise VerifyError("unknown_receipt", message)
+        return proof
+
+    def verify_block_collateral(
+        self,
+        document: JsonInput,
+        receipts: Sequence[int],
+        pledgee: int,
+        *,
+        nonce: bytes | None = None,
+        after: Acknowledgment | BlockProof | None = None,
+        min_height: int | None = None,
+        height: int | None = None,
+    ) -> BlockProof:
+        """Like `verify_collateral`, for a block proof."""
+        proof = self.verify_block_proof(
+            document, receipts, nonce=nonce, after=after, min_height=min_height, height=height
+        )
         check_collateral(proof, pledgee)
         return proof
 
