@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Serialize, de::IgnoredAny};
 use serde_json::value::RawValue;
-use vidalia_types::{AccountId, Period, ReceiptId, RequestId, SiteId};
-use vidalia_verify::{Freshness, VerifyError};
+use vidalia_types::{AccountId, Height, Nonce, Period, ReceiptId, RequestId, SiteId};
+use vidalia_verify::{BlockFreshness, Freshness, VerifyError};
 
 use crate::get_variant_name;
 
@@ -22,6 +22,10 @@ pub struct Claim {
     pub at_ms: Option<u64>,
     /// Replaces the requirement of a current checkpoint.
     pub period: Option<Period>,
+    /// The caller's nonce, on which a block proof must depend.
+    pub nonce: Option<Nonce>,
+    /// The block of a block proof, of any age.
+    pub height: Option<Height>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -29,6 +33,7 @@ pub struct Claim {
 pub enum DocumentKind {
     Title,
     Portfolio,
+    Block,
     Batch,
     Request,
     Acknowledgment,
@@ -55,12 +60,17 @@ pub enum ClaimError {
         kind: DocumentKind,
         option: &'static str,
     },
+    #[error(
+        "this block proof requires either --nonce, with the nonce that you gave for it, or --height, with the height of its block"
+    )]
+    BlockFreshness,
 }
 
 /// Each kind with a field that no later kind has, at the top level or in `leaf`.
-const DISTINCT_FIELDS: [(DocumentKind, &str); 8] = [
+const DISTINCT_FIELDS: [(DocumentKind, &str); 9] = [
     (DocumentKind::Title, "current"),
     (DocumentKind::Portfolio, "counts"),
+    (DocumentKind::Block, "nonce_proof"),
     (DocumentKind::Batch, "pages"),
     (DocumentKind::Request, "anchor"),
     (DocumentKind::Acknowledgment, "result"),
@@ -92,6 +102,7 @@ impl DocumentKind {
         match self {
             Self::Title => &["receipt", "holder", "pledgee", "period", "at"],
             Self::Receipt | Self::Batch => &["receipt", "holder", "pledgee", "period"],
+            Self::Block => &["receipt", "holder", "pledgee", "nonce", "height"],
             Self::Portfolio | Self::Account => &["account", "period"],
             Self::Request | Self::Acknowledgment => &["request"],
             Self::Site => &["site", "period"],
@@ -112,12 +123,23 @@ impl Claim {
             ("pledgee", self.pledgee.is_some()),
             ("at", self.at_ms.is_some()),
             ("period", self.period.is_some()),
+            ("nonce", self.nonce.is_some()),
+            ("height", self.height.is_some()),
         ];
         (options.into_iter())
             .find(|(option, is_given)| *is_given && !kind.list_options().contains(option))
             .map_or(Ok(()), |(option, _)| {
                 Err(ClaimError::IgnoredOption { kind, option })
             })
+    }
+
+    /// A saved block proof says only when it held, so no rule here depends on the clock.
+    pub(crate) fn get_block_freshness(&self) -> Result<BlockFreshness, ClaimError> {
+        match (self.nonce, self.height) {
+            (Some(nonce), None) => Ok(BlockFreshness::Nonce(nonce)),
+            (None, Some(height)) => Ok(BlockFreshness::Height(height)),
+            _ => Err(ClaimError::BlockFreshness),
+        }
     }
 
     pub(crate) fn get_freshness(&self, now_ms: u64) -> Freshness {

@@ -2,13 +2,13 @@
 
 use serde::Serialize;
 use vidalia_types::{
-    Account, AccountId, BlockRecord, Checkpoint, Height, Period, Receipt, ReceiptProof,
-    RequestBody, RequestResult, StateRoot, queries::Change,
+    Account, AccountId, BlockRecord, Checkpoint, Height, Nonce, Period, Receipt, ReceiptId,
+    ReceiptProof, RequestBody, RequestResult, StateRoot, queries::Change,
 };
-use vidalia_verify::{BatchProof, ExecutedRequest, PortfolioProof, Title};
+use vidalia_verify::{BatchProof, BlockProof, ExecutedRequest, PortfolioProof, Title};
 
 use crate::{
-    claim::DocumentKind,
+    claim::{Claim, DocumentKind},
     reports::{BatchReport, ReceiptReport, SiteReport},
     verification::VerifiedDocument,
 };
@@ -48,6 +48,61 @@ impl<'a> CheckpointReport<BatchReport<'a>> {
             BatchReport::new(proof.iterate_holdings(), pledgee),
             &proof.checkpoint,
         )
+    }
+}
+
+/// When block proofs held. They say nothing about a later time.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct BlockTime {
+    /// Of the earliest block.
+    pub height: Height,
+    pub timestamp_ms: u64,
+    /// Set if the proofs are of several blocks.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub last_height: Option<Height>,
+    /// The verified nonce, after whose creation each block was proposed.
+    pub nonce: Option<Nonce>,
+}
+
+impl BlockTime {
+    /// # Panics
+    /// If `proofs` is empty.
+    pub fn new(proofs: &[BlockProof], nonce: Option<Nonce>) -> Self {
+        let records = proofs.iter().map(|proof| &proof.block.record);
+        let first = (records.clone().min_by_key(|record| record.height)).expect("a block proof");
+        let last_height = records.map(|record| record.height).max();
+        Self {
+            height: first.height,
+            timestamp_ms: first.timestamp_ms,
+            last_height: last_height.filter(|height| *height != first.height),
+            nonce,
+        }
+    }
+}
+
+/// The receipts of block proofs.
+#[derive(Debug, Serialize)]
+pub struct BlockReport<'a> {
+    /// Set if the caller asked for one receipt.
+    #[serde(flatten)]
+    pub subject: Option<ReceiptReport<'a>>,
+    #[serde(flatten)]
+    pub receipts: BatchReport<'a>,
+    #[serde(flatten)]
+    pub time: BlockTime,
+}
+
+impl<'a> BlockReport<'a> {
+    /// `proofs` are verified for the `receipt`, `pledgee` and `nonce` of `claim`.
+    pub fn new(proofs: &'a [BlockProof], claim: &Claim) -> Self {
+        let iterate_holdings = || proofs.iter().flat_map(BlockProof::iterate_holdings);
+        let find_holding = |id: ReceiptId| iterate_holdings().find(|item| item.receipt.id == id);
+        Self {
+            subject: (claim.receipt.and_then(find_holding))
+                .map(|holding| ReceiptReport::new(holding.receipt, holding.terms)),
+            receipts: BatchReport::new(iterate_holdings(), claim.pledgee),
+            time: BlockTime::new(proofs, claim.nonce),
+        }
     }
 }
 
@@ -175,6 +230,7 @@ pub enum DocumentContent<'a> {
     Title(TitleReport<'a>),
     Portfolio(PortfolioReport<'a>),
     Batch(CheckpointReport<BatchReport<'a>>),
+    Block(BlockReport<'a>),
     Request(RequestReport<'a>),
     Acknowledgment(ResultReport),
     Site(CheckpointReport<SiteReport<'a>>),
@@ -196,13 +252,13 @@ pub struct DocumentReport<'a> {
 }
 
 impl<'a> DocumentReport<'a> {
-    /// `pledgee` is that of the claim.
-    pub fn new(document: &'a VerifiedDocument, pledgee: Option<AccountId>) -> Self {
+    pub fn new(document: &'a VerifiedDocument, claim: &Claim) -> Self {
         let kind = document.get_kind();
-        let collateral_verified = pledgee.map(|_| kind == DocumentKind::Batch);
+        let collateral_verified =
+            (claim.pledgee).map(|_| matches!(kind, DocumentKind::Batch | DocumentKind::Block));
         Self {
             kind,
-            content: DocumentContent::new(document, pledgee),
+            content: DocumentContent::new(document, claim),
             collateral_verified,
             warning: (collateral_verified == Some(false)).then_some(SITE_WARNING),
         }
@@ -210,7 +266,7 @@ impl<'a> DocumentReport<'a> {
 }
 
 impl<'a> DocumentContent<'a> {
-    fn new(document: &'a VerifiedDocument, pledgee: Option<AccountId>) -> Self {
+    fn new(document: &'a VerifiedDocument, claim: &Claim) -> Self {
         use VerifiedDocument::*;
 
         match document {
@@ -222,7 +278,8 @@ impl<'a> DocumentContent<'a> {
                 time_ms,
             } => Self::Title(TitleReport::from_past_receipt(title, receipt, *time_ms)),
             Portfolio(proof) => Self::Portfolio(PortfolioReport::new(proof)),
-            Batch(proof) => Self::Batch(CheckpointReport::from_batch_proof(proof, pledgee)),
+            Batch(proof) => Self::Batch(CheckpointReport::from_batch_proof(proof, claim.pledgee)),
+            Block(proofs) => Self::Block(BlockReport::new(proofs, claim)),
             Request(proof) => Self::Request(RequestReport::new(&proof.request)),
             Acknowledgment(acknowledgment) => Self::Acknowledgment(ResultReport::new(
                 acknowledgment.result,
@@ -241,7 +298,7 @@ impl<'a> DocumentContent<'a> {
             }
             List(documents) => Self::List {
                 proofs: (documents.iter())
-                    .map(|document| DocumentReport::new(document, pledgee))
+                    .map(|document| DocumentReport::new(document, claim))
                     .collect(),
             },
         }

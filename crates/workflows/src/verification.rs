@@ -7,9 +7,9 @@ use vidalia_types::{
     AccountProof, Acknowledgment, Receipt, ReceiptId, ReceiptProof, RequestId, SiteProof,
 };
 use vidalia_verify::{
-    BatchProof, Expectation, Freshness, PortfolioProof, RequestProof, Title, Verifier, VerifyError,
-    check_receipt_accounts, parse_document, parse_large_document, verify_account_proof,
-    verify_site_proof,
+    BatchProof, BlockProof, Expectation, Freshness, Holding, PortfolioProof, RequestProof, Title,
+    Verifier, VerifyError, check_receipt_accounts, parse_document, parse_large_document,
+    verify_account_proof, verify_site_proof,
 };
 
 use crate::claim::{Claim, ClaimError, DocumentKind, build_malformed_error};
@@ -27,6 +27,8 @@ pub enum VerifiedDocument {
     },
     Portfolio(Box<PortfolioProof>),
     Batch(Box<BatchProof>),
+    /// One or more proofs, of distinct receipts by ascending id.
+    Block(Vec<BlockProof>),
     Request(Box<RequestProof>),
     Acknowledgment(Box<Acknowledgment>),
     Site(Box<SiteProof>),
@@ -52,6 +54,7 @@ impl VerifiedDocument {
             Self::Title(_) | Self::PastReceipt { .. } => DocumentKind::Title,
             Self::Portfolio(_) => DocumentKind::Portfolio,
             Self::Batch(_) => DocumentKind::Batch,
+            Self::Block(_) => DocumentKind::Block,
             Self::Request(_) => DocumentKind::Request,
             Self::Acknowledgment(_) => DocumentKind::Acknowledgment,
             Self::Site(_) => DocumentKind::Site,
@@ -62,7 +65,7 @@ impl VerifiedDocument {
 }
 
 /// Verifies the JSON `bytes` at the Unix time `now_ms`. Of a list, it verifies the proof of
-/// `claim.request` or `claim.site`, or else all.
+/// `claim.request`, `claim.site` or `claim.receipt`, or else all.
 pub fn verify_document(verifier: &Verifier, bytes: &[u8], claim: &Claim, now_ms: u64) -> Result {
     let check = DocumentCheck {
         verifier,
@@ -106,6 +109,7 @@ impl DocumentCheck<'_> {
                 VerifiedDocument::Portfolio(proof.into())
             }
             DocumentKind::Batch => self.verify_batch(bytes)?,
+            DocumentKind::Block => self.verify_blocks(vec![parse_large_document(bytes)?])?,
             DocumentKind::Request => {
                 let id = require_option(kind, "request", claim.request)?;
                 self.verify_request(bytes, Some(id))?
@@ -154,23 +158,53 @@ impl DocumentCheck<'_> {
         })
     }
 
-    /// Applies `holder` and `pledgee` to `claim.receipt`, or else to every receipt.
-    fn verify_batch(&self, bytes: &[u8]) -> Result {
-        let (proof, claim): (BatchProof, _) = (parse_large_document(bytes)?, self.claim);
-        let ids = proof.iterate_holdings().map(|holding| holding.receipt.id);
-        let ids: Vec<ReceiptId> = ids.chain(claim.receipt).collect();
-        (self.verifier).verify_batch_proof(&proof, &ids, self.freshness)?;
-        if ids.is_empty() {
+    /// Returns the ids of `holdings` and that of the claim, which a proof must have exactly.
+    fn list_ids<'a>(&self, holdings: impl Iterator<Item = Holding<'a>>) -> Vec<ReceiptId> {
+        let ids = holdings.map(|holding| holding.receipt.id);
+        ids.chain(self.claim.receipt).collect()
+    }
+
+    /// Applies `holder` and `pledgee` to `claim.receipt`, or else to each of `holdings`.
+    fn check_holdings<'a>(&self, holdings: impl Iterator<Item = Holding<'a>>) -> Result<()> {
+        let (claim, mut holdings) = (self.claim, holdings.peekable());
+        if holdings.peek().is_none() {
             let message = "expected at least one receipt".to_owned();
             return Err(VerifyError::Incomplete(message).into());
         }
-        for holding in proof.iterate_holdings() {
+        for holding in holdings {
             if claim.receipt.is_none_or(|id| id == holding.receipt.id) {
                 check_receipt_accounts(holding.receipt, claim.holder, None)?;
                 (claim.pledgee).map_or(Ok(()), |pledgee| holding.check_collateral(pledgee))?;
             }
         }
+        Ok(())
+    }
+
+    fn verify_batch(&self, bytes: &[u8]) -> Result {
+        let proof: BatchProof = parse_large_document(bytes)?;
+        let ids = self.list_ids(proof.iterate_holdings());
+        (self.verifier).verify_batch_proof(&proof, &ids, self.freshness)?;
+        self.check_holdings(proof.iterate_holdings())?;
         Ok(VerifiedDocument::Batch(proof.into()))
+    }
+
+    /// Verifies the one of `proofs` that has `claim.receipt`, or else all.
+    fn verify_blocks(&self, mut proofs: Vec<BlockProof>) -> Result {
+        let freshness = self.claim.get_block_freshness()?;
+        if let Some(id) = self.claim.receipt {
+            let index = (proofs.iter()).position(|proof| proof.find_holding(id).is_some());
+            proofs = vec![proofs.swap_remove(index.unwrap_or(0))];
+        }
+        for proof in &proofs {
+            let ids = self.list_ids(proof.iterate_holdings());
+            self.verifier.verify_block_proof(proof, &ids, freshness)?;
+        }
+        let iterate_holdings = || proofs.iter().flat_map(BlockProof::iterate_holdings);
+        if !iterate_holdings().is_sorted_by(|left, right| left.receipt.id < right.receipt.id) {
+            return Err(build_malformed_error("expected receipts by strictly ascending id").into());
+        }
+        self.check_holdings(iterate_holdings())?;
+        Ok(VerifiedDocument::Block(proofs))
     }
 
     /// Verifies the proof of request `id`, or else of any request.
@@ -202,7 +236,12 @@ impl DocumentCheck<'_> {
     }
 
     fn verify_list(&self, list: &[&RawValue]) -> Result {
-        let results = (list.iter()).map(|item| self.verify_list_item(item.get().as_bytes()));
+        let items = list.iter().map(|item| item.get().as_bytes());
+        if items.clone().next().map(DocumentKind::detect_kind) == Some(Ok(DocumentKind::Block)) {
+            self.claim.check_options(DocumentKind::Block)?;
+            return self.verify_blocks(items.map(parse_large_document).collect::<Result<_, _>>()?);
+        }
+        let results = items.map(|item| self.verify_list_item(item));
         if self.claim.request.is_some() || self.claim.site.is_some() || list.is_empty() {
             let empty = build_malformed_error("expected at least one proof");
             return results.fold(Err(empty.into()), Result::or);
@@ -225,7 +264,7 @@ impl DocumentCheck<'_> {
     }
 }
 
-const MIXED_LIST: &str = "expected a list of request or site proofs";
+const MIXED_LIST: &str = "expected a list of request, site or block proofs";
 
 /// Checks that the verified `proofs` are those of all sites at one checkpoint, by ascending id.
 fn check_site_list(proofs: &[&SiteProof]) -> Result<(), VerifyError> {

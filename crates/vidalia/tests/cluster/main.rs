@@ -6,6 +6,7 @@ mod administration;
 mod admission;
 mod archive;
 mod bad_input;
+mod block_proof_commands;
 mod bulk_writes;
 mod checkpoint_stream;
 mod consortium;

@@ -127,7 +127,7 @@ async fn replace_key_and_verify_its_request_proof_in_a_spawned_task() {
             ..Claim::default()
         })
         .unwrap();
-        let report = serde_json::json!(DocumentReport::new(&document, None));
+        let report = serde_json::json!(DocumentReport::new(&document, &Claim::default()));
         assert_eq!(
             [&report["kind"], &report["outcome"]],
             ["request", "committed"]

@@ -13,7 +13,9 @@ use vidalia_system::{
     output_file::{PUBLIC_MODE, ReplacementCheck},
 };
 use vidalia_types::{ReceiptProof, SiteProof};
-use vidalia_verify::{BatchProof, MAX_LARGE_DOCUMENT_BYTES, PortfolioProof, TitleProof};
+use vidalia_verify::{
+    BatchProof, BlockProof, MAX_LARGE_DOCUMENT_BYTES, PortfolioProof, TitleProof,
+};
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
@@ -60,6 +62,8 @@ pub fn check_state_proof(path: &Path) -> io::Result<()> {
     let kinds = [
         is_document::<ReceiptProof>,
         is_document::<BatchProof>,
+        is_document::<BlockProof>,
+        is_document::<Vec<BlockProof>>,
         is_document::<TitleProof>,
         is_document::<PortfolioProof>,
         is_document::<Vec<SiteProof>>,

@@ -11,8 +11,8 @@ use vidalia_client::get_unix_ms;
 use vidalia_types::{AccountId, Outcome, Period, format_quantity, queries::Change};
 use vidalia_workflows::{
     document_reports::{
-        AccountReport, CheckpointReport, DocumentContent, DocumentReport, PortfolioReport,
-        RequestReport, ResultReport, TitleReport,
+        AccountReport, BlockReport, BlockTime, CheckpointReport, DocumentContent, DocumentReport,
+        PortfolioReport, RequestReport, ResultReport, TitleReport,
     },
     reports::{BatchReport, CollateralReport, ListedReceipt, ReceiptReport, SiteReport},
 };
@@ -219,6 +219,33 @@ impl Describe for BatchReport<'_> {
     }
 }
 
+impl Describe for BlockTime {
+    fn describe(&self) -> String {
+        let (height, time) = (self.height, format_time(self.timestamp_ms));
+        let mut text = match self.last_height {
+            None => format!("as of     {time}, the block at height {height}"),
+            Some(last) => {
+                format!("as of     {time} or later, the blocks at heights {height} to {last}")
+            }
+        };
+        text.extend(self.nonce.map(|nonce| format!("\nnonce     {nonce}")));
+        text
+    }
+}
+
+impl Describe for BlockReport<'_> {
+    fn describe(&self) -> String {
+        let content = match (&self.subject, &self.receipts.receipts[..]) {
+            (Some(subject), [listed]) if listed.is_site_active == Some(false) => {
+                subject.describe() + ", WHICH IS SUSPENDED"
+            }
+            (Some(subject), [_]) => subject.describe(),
+            _ => self.receipts.describe(),
+        };
+        format!("{content}\n{}", self.time.describe())
+    }
+}
+
 impl<T: Describe> Describe for CollateralReport<T> {
     fn describe(&self) -> String {
         let mut text = self.receipts.describe();
@@ -253,6 +280,7 @@ impl Describe for DocumentReport<'_> {
                 DocumentContent::Title(report) => report.describe(),
                 DocumentContent::Portfolio(report) => report.describe(),
                 DocumentContent::Batch(report) => report.describe(),
+                DocumentContent::Block(report) => report.describe(),
                 DocumentContent::Request(report) => report.describe(),
                 DocumentContent::Acknowledgment(report) => report.describe(),
                 DocumentContent::Site(report) => report.describe(),

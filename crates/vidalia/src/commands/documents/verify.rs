@@ -9,7 +9,7 @@ use vidalia_cli::{
     output::{Output, print_diagnostic},
 };
 use vidalia_client::get_unix_ms;
-use vidalia_types::{AccountId, BlsPublicKey, Period, ReceiptId, RequestId, SiteId};
+use vidalia_types::{AccountId, BlsPublicKey, Height, Nonce, Period, ReceiptId, RequestId, SiteId};
 use vidalia_verify::{GroupKey, Verifier};
 use vidalia_workflows::{
     claim::Claim,
@@ -21,8 +21,8 @@ use super::{files::read_document, text::Describe};
 
 #[derive(Debug, clap::Args)]
 pub struct VerifyArguments {
-    /// A receipt, title, portfolio, batch, request, site or account proof, an acknowledgment, or a
-    /// list of request or site proofs
+    /// A receipt, title, portfolio, batch, block, request, site or account proof, an
+    /// acknowledgment, or a list of request, site or block proofs
     file: PathBuf,
     /// The registry's group key, obtained from a source that you trust
     #[arg(long, value_name = "HEX")]
@@ -42,7 +42,7 @@ pub struct VerifyArguments {
     /// Require this holder
     #[arg(long, value_name = "ACCOUNT")]
     holder: Option<AccountId>,
-    /// Require this pledgee. Only the file of `collateral` also shows that the site is not suspended
+    /// Require this pledgee. Only a batch or block proof also shows that the site is not suspended
     #[arg(long, value_name = "ACCOUNT")]
     pledgee: Option<AccountId>,
     /// Check the receipt of a title proof as it was at this time, such as 2026-10-14T17:00:00-05:00
@@ -51,6 +51,12 @@ pub struct VerifyArguments {
     /// Require this period, of any age, instead of a checkpoint of the last 30 seconds
     #[arg(long, value_name = "P")]
     period: Option<Period>,
+    /// Require a block proof that depends on this nonce, and so is newer than its creation
+    #[arg(long, value_name = "HEX")]
+    nonce: Option<Nonce>,
+    /// Require a block proof of this block, of any age
+    #[arg(long, value_name = "H", conflicts_with = "nonce")]
+    height: Option<Height>,
 }
 
 impl VerifyArguments {
@@ -64,6 +70,8 @@ impl VerifyArguments {
             pledgee: self.pledgee,
             at_ms: self.at.map(|time| time.as_millisecond().max(0) as u64),
             period: self.period,
+            nonce: self.nonce,
+            height: self.height,
         }
     }
 }
@@ -74,7 +82,7 @@ pub fn verify_file(arguments: &VerifyArguments, output: Output) -> CommandResult
     let (bytes, claim) = (read_document(&arguments.file)?, arguments.build_claim());
     let error = match verify_document(&Verifier::new(key), &bytes, &claim, get_unix_ms()) {
         Ok(document) => {
-            let report = DocumentReport::new(&document, claim.pledgee);
+            let report = DocumentReport::new(&document, &claim);
             if let (Output::Json, Some(warning)) = (output, report.warning) {
                 print_diagnostic(warning);
             }
