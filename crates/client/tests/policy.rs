@@ -366,6 +366,41 @@ fn hedge_dropped_write_within_2_seconds_after_an_outage() {
     assert!(early > 0);
 }
 
+/// Returns the calls of `write_count` writes after each answer timeout, among 40 connected operators
+/// that all send heads and drop the writes.
+fn count_calls_of_dropped_writes(write_count: usize) -> [usize; 5] {
+    let mut pool = Pool::new(40, 12_800, 1);
+    for operator in 0..40 {
+        let mut read = Attempts::new(Plan {
+            first_operator: Some(operator),
+            ..build_plan(Traffic::Read, 0)
+        });
+        read.poll_calls(&mut pool, 0);
+        read.record_head(&mut pool, 0, operator);
+        read.finish_call(&mut pool, 0, operator, CallResult::Accepted);
+    }
+    let mut writes =
+        Vec::from_iter((0..write_count).map(|_| Attempts::new(build_plan(Traffic::Write, 0))));
+    [0, 800, 1_600, 2_400, 3_200].map(|now_ms| {
+        let poll_write = |write: &mut Attempts| {
+            let operators = write.poll_calls(&mut pool, now_ms).0;
+            (operators.iter()).for_each(|operator| write.record_head(&mut pool, now_ms, *operator));
+            operators.len()
+        };
+        writes.iter_mut().map(poll_write).sum()
+    })
+}
+
+#[test]
+fn double_the_calls_of_a_write_that_two_operators_have_dropped() {
+    assert_eq!(count_calls_of_dropped_writes(1), [1, 1, 2, 4, 8]);
+}
+
+#[test]
+fn replace_dropped_hedges_within_an_exhausted_budget() {
+    assert_eq!(count_calls_of_dropped_writes(20), [20, 8, 8, 8, 8]);
+}
+
 #[test]
 fn bound_proof_latency_when_a_third_drops_writes_or_becomes_slow() {
     // A backlog that grows gradually is detected later.

@@ -360,19 +360,29 @@ impl Attempts {
             self.assess_late_call(pool, now_ms, index),
             self.plan.traffic as usize,
         );
+        let is_pending_write =
+            (self.plan.traffic, self.calls[index].phase) == (Traffic::Write, Phase::Answer);
+        // Operators that drop writes stay connected. After two of them, the calls double, so that
+        // the time to reach an honest one is logarithmic in their number.
+        let should_double = is_pending_write && self.calls.iter().any(|call| call.is_replaced);
         // A third of the unknown operators may be silent too, so a hedge to one gets a second one.
         for _ in 0..2 {
-            if budget.is_some_and(|budget| pool.budgets[traffic].count_hedges(now_ms) >= budget) {
+            // Otherwise a few hedges to operators that drop them would hold the whole budget.
+            let inherits_budget = is_pending_write && self.calls[index].is_budgeted;
+            if !inherits_budget
+                && budget.is_some_and(|budget| pool.budgets[traffic].count_hedges(now_ms) >= budget)
+            {
                 return;
             }
             let Some(hedge) = self.try_start_call(pool, now_ms, true) else {
                 return;
             };
-            hedge.is_budgeted = budget.is_some();
-            pool.budgets[traffic].open_count += usize::from(hedge.is_budgeted);
+            hedge.is_budgeted = inherits_budget || budget.is_some();
+            pool.budgets[traffic].open_count += usize::from(hedge.is_budgeted && !inherits_budget);
             let is_connected = pool.operators[hedge.operator].is_connected(now_ms);
             self.calls[index].is_replaced = true;
-            if is_connected {
+            self.calls[index].is_budgeted &= !inherits_budget;
+            if is_connected && !should_double {
                 return;
             }
         }

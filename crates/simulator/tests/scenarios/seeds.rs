@@ -8,7 +8,8 @@ fn keep_every_promise_in_the_fixed_seeds() {
     // In seed 42015, honest operators have different timeouts when three faulty ones lead in a row.
     // In seed 1077, the backfill finds an altered block that no replay has executed.
     // In seeds 20010204 and 20014415, execution appends to terms that have become corrupt.
-    for seed in (0..60).chain([1_077, 26_860, 42_015, 20_010_204, 20_014_415]) {
+    // In seed 50015352, a write goes to three faulty operators in a row.
+    for seed in (0..60).chain([1_077, 26_860, 42_015, 20_010_204, 20_014_415, 50_015_352]) {
         run_scenario(&Scenario::generate(seed, None)).unwrap_or_else(|error| panic!("{error}"));
     }
 }
@@ -25,15 +26,6 @@ fn continue_without_the_faulty_operators_in_the_fixed_schedules() {
         2_102_994, 2_104_233, 2_104_522, 2_108_800, 20_024_113, 30_008_425,
     ]) {
         run_schedule(seed).unwrap_or_else(|error| panic!("{error}"));
-    }
-}
-
-#[test]
-#[should_panic(expected = "known issue: omitted messages delay a write by over 5 s")]
-fn acknowledge_on_time_while_faulty_members_omit_most_messages() {
-    if let Err(error) = run_scenario(&Scenario::generate(50_015_352, None)) {
-        assert!(error.to_string().contains("after 5000 ms"), "{error}");
-        panic!("known issue: omitted messages delay a write by over 5 s");
     }
 }
 

@@ -313,13 +313,18 @@ export class Attempts {
       this.#assessLateCall(nowMs, call),
       this.pool.getBudget(this.plan.traffic),
     ];
-    for (let count = 0; count < 2 && budget.countHedges(nowMs) < limit; count++) {
+    const isPendingWrite = this.plan.traffic === "write" && call.phase === "answer";
+    const shouldDouble = isPendingWrite && this.#calls.some(({ isReplaced }) => isReplaced);
+    for (let count = 0; count < 2; count++) {
+      const inheritsBudget = isPendingWrite && call.isBudgeted;
+      if (!inheritsBudget && budget.countHedges(nowMs) >= limit) return;
       const hedge = this.#tryStartCall(nowMs, true);
       if (!hedge) return;
-      hedge.isBudgeted = limit !== Infinity;
-      budget.openCount += Number(hedge.isBudgeted);
+      hedge.isBudgeted = inheritsBudget || limit !== Infinity;
+      budget.openCount += Number(hedge.isBudgeted && !inheritsBudget);
+      call.isBudgeted &&= !inheritsBudget;
       call.isReplaced = true;
-      if (hedge.operator.isConnected(nowMs)) return;
+      if (hedge.operator.isConnected(nowMs) && !shouldDouble) return;
     }
   }
 

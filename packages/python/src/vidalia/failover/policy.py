@@ -286,16 +286,19 @@ class Attempts:
         if call.is_replaced or now_ms < call.late_at_ms:
             return
         limit, budget = self._assess_late_call(now_ms, call), self._pool.budgets[self._plan.traffic]
+        is_pending_write = self._plan.traffic == "write" and call.phase == "answer"
+        should_double = is_pending_write and any(each.is_replaced for each in self._calls.values())
         for _ in range(2):
-            hedge = budget.count_hedges(now_ms) < limit and self._try_start_call(
-                now_ms, is_hedge=True
-            )
+            inherits_budget = is_pending_write and call.is_budgeted
+            has_budget = inherits_budget or budget.count_hedges(now_ms) < limit
+            hedge = has_budget and self._try_start_call(now_ms, is_hedge=True)
             if not hedge:
                 return
-            hedge.is_budgeted = limit != math.inf
-            budget.open_count += hedge.is_budgeted
+            hedge.is_budgeted = inherits_budget or limit != math.inf
+            budget.open_count += hedge.is_budgeted and not inherits_budget
+            call.is_budgeted &= not inherits_budget
             call.is_replaced = True
-            if hedge.operator.is_connected(now_ms):
+            if hedge.operator.is_connected(now_ms) and not should_double:
                 return
 
     def _get_rank(self, time_ms: int) -> int:
