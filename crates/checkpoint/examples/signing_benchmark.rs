@@ -22,14 +22,11 @@ const BLOCK_COUNT: u64 = 60;
 /// Blocks after which a waiting client causes a request.
 const CLIENT_TIMEOUT_BLOCKS: u64 = 3;
 
-/// `filter` gets the distance of the sender after the first combiner. The operator before that
-/// combiner executes `lag_blocks` late.
+/// `filter` gets the sender of each message. The last operator executes `lag_blocks` late.
 fn run_scenario(name: &str, lag_blocks: u64, filter: fn(usize, &mut Message) -> bool) {
     let mut network = Network::new(OPERATOR_COUNT, 0);
-    let combiner = network.get_combiner(0);
-    let get_distance = move |index| (index + OPERATOR_COUNT - combiner) % OPERATOR_COUNT;
-    network.set_filter(move |from, _, message| filter(get_distance(from), message));
-    let slow = (combiner + OPERATOR_COUNT - 1) % OPERATOR_COUNT;
+    network.set_filter(move |from, _, message| filter(from, message));
+    let slow = OPERATOR_COUNT - 1;
     let start = Instant::now();
     for height in 0..BLOCK_COUNT + lag_blocks + 20 {
         if height < BLOCK_COUNT {
@@ -38,7 +35,6 @@ fn run_scenario(name: &str, lag_blocks: u64, filter: fn(usize, &mut Message) -> 
                 network.seal_periods(0..OPERATOR_COUNT, period..period + 1);
             }
             network.execute_block(0..slow, height, 1);
-            network.execute_block(slow + 1..OPERATOR_COUNT, height, 1);
         }
         if let Some(height) = height
             .checked_sub(lag_blocks)
@@ -59,8 +55,7 @@ fn run_scenario(name: &str, lag_blocks: u64, filter: fn(usize, &mut Message) -> 
     let operator_seconds = (OPERATOR_COUNT as u64 * BLOCK_COUNT * BLOCK_INTERVAL_MS / 1_000) as f64;
     let cpu_ms = start.elapsed().as_secs_f64() * 1e3 / operator_seconds;
     let message_rate = network.count_sent_messages() as f64 / operator_seconds;
-    let latencies_ms = (0..OPERATOR_COUNT)
-        .filter(|index| get_distance(*index) > FAULTY_COUNT)
+    let latencies_ms = (FAULTY_COUNT..OPERATOR_COUNT)
         .map(|index| &network.operators[index])
         .flat_map(|operator| {
             (0..BLOCK_COUNT).map(|height| {
@@ -77,16 +72,14 @@ fn main() {
         "per operator", "max latency ms", "messages/s", "CPU ms/s"
     );
     run_scenario("healthy", 0, |_, _| true);
-    run_scenario("33 send invalid shares first", 0, |distance, message| {
-        if (1..=FAULTY_COUNT).contains(&distance) {
+    run_scenario("33 send invalid shares first", 0, |from, message| {
+        if from < FAULTY_COUNT {
             corrupt_shares(message);
         }
         true
     });
-    run_scenario("the combiner and 32 others are silent", 0, |distance, _| {
-        distance >= FAULTY_COUNT
-    });
-    run_scenario("33 are silent and one is 1 s late", 10, |distance, _| {
-        !(1..=FAULTY_COUNT).contains(&distance)
+    run_scenario("33 are silent", 0, |from, _| from >= FAULTY_COUNT);
+    run_scenario("33 are silent and one is 1 s late", 10, |from, _| {
+        from >= FAULTY_COUNT
     });
 }

@@ -1,7 +1,7 @@
 //! Sans-I/O threshold signing of checkpoints and block digests.
 //!
 //! 1. An operator sends its share of a checkpoint to all peers, and each peer combines.
-//! 2. It sends its share of a block digest to the combiner, which broadcasts the signature.
+//! 2. It sends its share of a block digest to that block's combiners, which broadcast the signature.
 //! 3. While it lacks a checkpoint, or a block signature for which a client waits, it asks a few
 //!    peers, and in its time slice all. A peer answers with the group signature, or else its share.
 //! 4. A requested statement that has left the memory is read from the log again.
@@ -16,7 +16,6 @@
     clippy::unwrap_used
 )]
 
-mod combiner;
 mod load_queue;
 mod message;
 mod peers;
@@ -27,7 +26,6 @@ mod slot;
 mod statistics;
 mod store;
 
-pub use combiner::CombinerTerms;
 pub use message::*;
 pub use signer::{REQUEST_RETENTION_MS, ThresholdSigner};
 pub use statistics::{OperatorStatistics, Statistics};

@@ -7,8 +7,6 @@ use vidalia_types::{
     Period, Recipient, StateRoot, build_checkpoint_message,
 };
 
-use crate::CombinerTerms;
-
 /// Most items in one message; a receiver ignores a longer message.
 pub const MAX_MESSAGE_ITEMS: usize = 32;
 
@@ -123,14 +121,13 @@ pub enum Message {
     Shares(Vec<Share>),
     Signatures(Vec<GroupSignature>),
     Requests(Vec<SignatureRequest>),
-    CombinerTerms(CombinerTerms),
 }
 
 impl Message {
-    /// Returns whether a signature waits for this message. Requests and terms are redundant:
-    /// another collector follows within 100 ms.
+    /// Returns whether a signature waits for this message. Signatures and requests are redundant:
+    /// a block has several combiners, and another collector follows within 100 ms.
     pub fn is_urgent(&self) -> bool {
-        matches!(self, Self::Shares(_) | Self::Signatures(_))
+        matches!(self, Self::Shares(_))
     }
 
     pub(crate) fn get_item_count(&self) -> usize {
@@ -138,7 +135,6 @@ impl Message {
             Self::Shares(shares) => shares.len(),
             Self::Signatures(signatures) => signatures.len(),
             Self::Requests(requests) => requests.len(),
-            Self::CombinerTerms(_) => 1,
         }
     }
 }

@@ -1,24 +1,32 @@
-//! Who may send a request to all peers, and whom the others ask.
+//! Who combines the shares of a block, who may send a request to all peers, and whom the others ask.
+//!
+//! Each block has its own combiners, so a slow or faulty one needs no replacement, and the nearest
+//! one delivers first.
 //!
 //! When a quorum is slow, a signature is late at every operator. So only one member in each time
 //! slice, the collector, asks all peers. Clock offsets shift the slices but add no request.
 
-use vidalia_types::{Committee, Now, OperatorId, hash_value};
+use vidalia_types::{Committee, Height, Now, OperatorId, hash_value};
 
 /// The length of a time slice.
 const COLLECTION_INTERVAL_MS: u64 = 100;
 /// The recipients of a request that does not go to all peers.
 pub(crate) const SAMPLE_SIZE: usize = 3;
+/// The recipients of each attempt to send a block share. With a third faulty, all are in 3% of the blocks.
+const MAX_COMBINER_COUNT: usize = 3;
 
 pub(crate) struct RequestRouting {
-    /// The other members in a pseudorandom order, which starts after this operator.
+    /// All members in a pseudorandom order.
+    members: Vec<OperatorId>,
+    combiner_count: usize,
+    /// The other members in that order, which starts after this operator.
     peers: Vec<OperatorId>,
     /// This operator's index in that order, if it is a member.
     own_index: Option<usize>,
     next_peer_index: usize,
     /// The number of own time slices that had begun at the last poll.
     slice_count: Option<u64>,
-    /// The last peer other than the combiner that sent a new signature.
+    /// The last peer that sent a new signature.
     pub(crate) last_responder: Option<OperatorId>,
 }
 
@@ -26,16 +34,27 @@ impl RequestRouting {
     pub(crate) fn new(committee: &Committee, operator: OperatorId) -> Self {
         let mut peers = Vec::from_iter(committee.members.iter().map(|member| member.id));
         peers.sort_by_cached_key(|id| hash_value("vidalia/collector/v1", &(committee.epoch, id)).0);
+        let members = peers.clone();
         let own_index = peers.iter().position(|id| *id == operator);
         peers.rotate_left(own_index.unwrap_or(0));
         peers.retain(|id| *id != operator);
         Self {
+            members,
+            combiner_count: MAX_COMBINER_COUNT.min(committee.get_fault_limit() + 1),
             peers,
             own_index,
             next_peer_index: 0,
             slice_count: None,
             last_responder: None,
         }
+    }
+
+    /// Returns the recipients of the shares of `height` in `attempt`, which counts from 0.
+    pub(crate) fn list_combiners(&self, height: Height, attempt: u64) -> Vec<OperatorId> {
+        let member_count = self.members.len() as u64;
+        let first = (height.0 % member_count + attempt) as usize * self.combiner_count;
+        let members = self.members.iter().cycle().skip(first);
+        members.take(self.combiner_count).copied().collect()
     }
 
     /// Returns whether a time slice of this operator has begun since the last call.

@@ -9,7 +9,7 @@ use crate::{
 
 /// Time without a checkpoint after which its first request is sent.
 pub(crate) const PERIOD_RETRY_MS: u64 = 400;
-/// Time without a block signature after which the combiner, or a requester, sends a request.
+/// Time without a block signature after which a requester repeats its request.
 pub(crate) const HEIGHT_RETRY_MS: u64 = 300;
 /// Least time between two ticks. A tick broadcasts at most one message of each kind.
 const TICK_INTERVAL_MS: u64 = 150;

@@ -1,6 +1,9 @@
 //! The signer's state and its local inputs.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use vidalia_crypto::{EntropySource, EpochKeys, SignatureScheme, Signers, VerifyingKey};
 use vidalia_types::{
@@ -10,7 +13,6 @@ use vidalia_types::{
 
 use crate::{
     Action, GroupSignature, Message, SigningLimit, Statement, Statistics, Subject,
-    combiner::CombinerRotation,
     load_queue::LoadQueue,
     peers::Peers,
     request_routing::RequestRouting,
@@ -27,7 +29,7 @@ mod requests;
 
 pub use loading::REQUEST_RETENTION_MS;
 
-/// Most recent unsigned heights whose shares go to the combiner unrequested.
+/// Most recent unsigned heights whose shares go to combiners unrequested.
 const MAX_EAGER_HEIGHTS: usize = 16;
 /// Time without a block signature after which a collector requests it.
 const HEIGHT_COLLECTION_DELAY_MS: u64 = 200;
@@ -41,8 +43,14 @@ struct ActiveKeys {
     /// Separate, so that the frequent valid block shares do not clear a suspect of periods.
     block_signers: Signers,
     group_key: VerifyingKey,
-    rotation: CombinerRotation,
     routing: RequestRouting,
+}
+
+/// When the own share of a block goes to the next combiners, and how often it has been sent.
+#[derive(Clone, Copy, Default)]
+struct Attempts {
+    due_ms: u64,
+    count: u64,
 }
 
 /// One operator's part in the threshold signing of checkpoints and block digests.
@@ -51,8 +59,6 @@ pub struct ThresholdSigner {
     operator: OperatorId,
     entropy: EntropySource,
     active: Option<ActiveKeys>,
-    /// The combiner as of the last poll.
-    combiner: Option<OperatorId>,
     limit: Option<SigningLimit>,
     has_diverged: bool,
     store: Store,
@@ -63,9 +69,7 @@ pub struct ThresholdSigner {
     own_loads: BTreeSet<Subject>,
     faults: FaultLog,
     /// Recent unsigned heights with results.
-    eager_heights: BTreeSet<Height>,
-    /// Eager heights whose own share the next poll sends to their combiner.
-    unsent: BTreeSet<Height>,
+    eager_heights: BTreeMap<Height, Attempts>,
     /// Subjects with a quorum of shares that have changed since the last attempt to combine them.
     combinable: BTreeSet<Subject>,
     /// Whether a new statement or epoch may have made buffered shares usable.
@@ -89,7 +93,6 @@ impl ThresholdSigner {
             operator,
             entropy,
             active: None,
-            combiner: None,
             limit: None,
             has_diverged: false,
             store: Store::default(),
@@ -98,8 +101,7 @@ impl ThresholdSigner {
             load_queue: LoadQueue::default(),
             own_loads: BTreeSet::new(),
             faults: FaultLog::default(),
-            eager_heights: BTreeSet::new(),
-            unsent: BTreeSet::new(),
+            eager_heights: BTreeMap::new(),
             combinable: BTreeSet::new(),
             has_new_subjects: false,
             observed_period: None,
@@ -200,12 +202,9 @@ impl ThresholdSigner {
         {
             return;
         }
-        self.eager_heights.insert(height);
-        self.unsent.insert(height);
-        if self.eager_heights.len() > MAX_EAGER_HEIGHTS
-            && let Some(oldest) = self.eager_heights.pop_first()
-        {
-            self.unsent.remove(&oldest);
+        self.eager_heights.insert(height, Attempts::default());
+        if self.eager_heights.len() > MAX_EAGER_HEIGHTS {
+            self.eager_heights.pop_first();
         }
     }
 
@@ -217,7 +216,6 @@ impl ThresholdSigner {
             indices.map(|index| active.keys.committee.members[index].id)
         });
         Statistics {
-            combiner: self.get_combiner(),
             operators: self.faults.operators.clone(),
             suspects: suspects.collect(),
             unsigned_period_count: self.store.list_unsigned_periods().len(),
@@ -244,7 +242,6 @@ impl ThresholdSigner {
                 period_signers: signers.clone(),
                 block_signers: signers,
                 group_key,
-                rotation: CombinerRotation::new(committee.clone(), self.operator),
                 routing: RequestRouting::new(&committee, self.operator),
             }),
             (signers, group_key) => {
@@ -267,7 +264,9 @@ impl ThresholdSigner {
             self.schedule.set_timer(subject, now.monotonic_ms);
         }
         self.send_newest_period(now);
-        self.unsent.extend(&self.eager_heights);
+        for attempts in self.eager_heights.values_mut() {
+            *attempts = Attempts::default();
+        }
     }
 
     /// Stores `statement`, and returns whether it is new and unsigned.
@@ -289,7 +288,7 @@ impl ThresholdSigner {
             Statement::Block(digest) if digest.record.results.size == 0 => (None, false),
             Statement::Block(_) => (
                 Some(HEIGHT_COLLECTION_DELAY_MS),
-                self.get_combiner() == Some(self.operator),
+                self.list_combiners(height, 0).contains(&self.operator),
             ),
         };
         let known = self.store.insert_slot(Slot {
@@ -340,7 +339,7 @@ impl ThresholdSigner {
             // The caller forgets the signature at the end of the window, and then requests it again.
             slot.retained_until_ms = 0;
         }
-        // A replaced combiner finishes the blocks whose shares were already on their way.
+        // A faulty combiner may have sent the signature to the other combiners alone.
         if slot.is_combiner {
             self.announcements.push(verified.signed);
         }
@@ -384,8 +383,11 @@ impl ThresholdSigner {
         }
     }
 
-    fn get_combiner(&self) -> Option<OperatorId> {
-        Some(self.active.as_ref()?.rotation.get_combiner())
+    /// Returns the recipients of the shares of `height` in `attempt`, which counts from 0.
+    pub fn list_combiners(&self, height: Height, attempt: u64) -> Vec<OperatorId> {
+        (self.active.as_ref()).map_or(Vec::new(), |active| {
+            active.routing.list_combiners(height, attempt)
+        })
     }
 
     fn find_index(&self, operator: OperatorId) -> Option<usize> {

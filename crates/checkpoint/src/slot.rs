@@ -35,7 +35,7 @@ pub(crate) struct Slot {
     pub(crate) retained_until_ms: u64,
     /// When the signature is late; `None` if members sign the statement only on request.
     pub(crate) late_from_ms: Option<u64>,
-    /// Whether this operator has been the combiner of the height, and broadcasts its signature.
+    /// Whether this operator is one of the first combiners of the height, and broadcasts its signature.
     pub(crate) is_combiner: bool,
     /// The verified group signature.
     pub(crate) signature: Option<BlsSignature>,

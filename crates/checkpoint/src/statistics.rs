@@ -23,8 +23,6 @@ pub struct OperatorStatistics {
 /// The signer's counters.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Statistics {
-    /// The member that combines block signatures.
-    pub combiner: Option<OperatorId>,
     /// Members with at least one fault.
     pub operators: BTreeMap<OperatorId, OperatorStatistics>,
     /// Members whose shares are verified singly before use.

@@ -1,10 +1,10 @@
-//! Signing of block digests through the combiner, and without it.
+//! Signing of block digests through their combiners, and without them.
 
 mod common;
 
 use common::*;
 use vidalia_checkpoint::*;
-use vidalia_types::{Epoch, Height, OperatorId};
+use vidalia_types::{Height, OperatorId};
 
 fn request_signature(network: &mut Network, index: usize, height: u64) {
     network.update_signers(index..index + 1, |signer, now| {
@@ -12,14 +12,14 @@ fn request_signature(network: &mut Network, index: usize, height: u64) {
     });
 }
 
-/// Returns a network of 4, its first combiner and the other operators.
-fn create_network() -> (Network, usize, [usize; 3]) {
+/// Returns a network of 4, the first combiners of height 1 and the other operators.
+fn create_network() -> (Network, [usize; 2], [usize; 2]) {
     let network = Network::new(4, 0);
-    let combiner = network.get_combiner(0);
+    let [combiners, others] = [0, 1].map(|attempt| network.list_combiners(1, attempt));
     (
         network,
-        combiner,
-        [1, 2, 3].map(|offset| (combiner + offset) % 4),
+        combiners.try_into().unwrap(),
+        others.try_into().unwrap(),
     )
 }
 
@@ -32,7 +32,7 @@ fn execute_blocks(network: &mut Network, first_height: u64) {
 }
 
 #[test]
-fn sign_block_with_two_messages_and_one_verification_per_operator() {
+fn sign_block_with_two_messages_per_combiner_and_one_verification_per_operator() {
     let mut network = Network::new(4, 0);
     execute_blocks(&mut network, 1);
     network.run_for(1_000);
@@ -40,12 +40,12 @@ fn sign_block_with_two_messages_and_one_verification_per_operator() {
         assert_eq!(operator.signed_at_ms.len(), 20);
         assert_eq!(operator.scheme.take_verification_count(), 20);
     }
-    assert_eq!(network.count_sent_messages(), 20 * 2 * 3);
+    assert_eq!(network.count_sent_messages(), 20 * 2 * 2 * 3);
 }
 
 #[test]
 fn keep_signature_and_shares_that_precede_execution() {
-    let (mut network, combiner, [first, second, last]) = create_network();
+    let (mut network, [combiner, first], [second, last]) = create_network();
     for index in [first, second, combiner, last] {
         network.execute_block(index..index + 1, 1, 1);
         network.run_for(2 * STEP_MS);
@@ -66,106 +66,72 @@ fn sign_block_without_results_only_on_request() {
 }
 
 #[test]
-fn collect_shares_from_peers_when_combiner_is_silent() {
-    let (mut network, combiner, others) = create_network();
-    network.set_filter(move |from, _, _| from != combiner);
-    let list_signed =
-        |network: &Network| others.map(|index| network.list_height_holders(1).contains(&index));
-    request_signature(&mut network, others[0], 1);
-    network.run_for(100);
-    network.execute_block(0..4, 1, 1);
-    network.run_for(300);
-    assert_eq!(list_signed(&network), [true, false, false]);
-    request_signature(&mut network, others[1], 1);
-    network.run_for(3 * STEP_MS);
-    assert_eq!(list_signed(&network), [true, true, false]);
+fn sign_every_block_without_delay_whichever_member_is_silent() {
+    for silent in 0..4 {
+        let mut network = Network::new(4, 0);
+        network.set_filter(move |from, _, _| from != silent);
+        for height in 1..=8 {
+            network.execute_block(0..4, height, 1);
+            network.run_for(3 * STEP_MS);
+            assert_eq!(network.list_height_holders(height), [0, 1, 2, 3]);
+        }
+    }
 }
 
 #[test]
-fn request_lost_shares_as_combiner() {
-    let mut network = Network::new(4, 0);
-    network.set_filter(|_, _, _| false);
+fn send_shares_to_other_combiners_after_a_loss() {
+    let (mut network, combiners, _) = create_network();
+    network.set_filter(move |_, to, message| match message {
+        Message::Shares(_) => !combiners.contains(&to),
+        Message::Signatures(_) => true,
+        Message::Requests(_) => false,
+    });
     network.execute_block(0..4, 1, 1);
-    network.run_for(100);
-    network.set_filter(|_, _, _| true);
-    network.run_for(300);
+    network.run_for(160);
+    assert_eq!(network.list_height_holders(1), [0usize; 0]);
+    network.run_for(3 * STEP_MS);
     assert_eq!(network.list_height_holders(1), [0, 1, 2, 3]);
 }
 
 #[test]
-fn replace_combiner_that_fails_more_than_f_members() {
-    // One member gets invalid signatures, and another none.
-    let (mut network, combiner, others) = create_network();
-    network.set_filter(move |from, to, message| match message {
-        Message::Signatures(signatures) if (from, to) == (combiner, others[0]) => {
-            signatures[0].signature.0[0] ^= 0x20;
-            true
-        }
-        _ => (from, to) != (combiner, others[1]),
-    });
-    execute_blocks(&mut network, 1);
-    for height in 8..=20 {
-        assert_eq!(network.list_height_holders(height), [0, 1, 2, 3]);
-    }
-}
-
-#[test]
-fn resend_outstanding_shares_to_next_combiner_although_first_requests_are_lost() {
-    let (mut network, combiner, _) = create_network();
+fn collect_shares_from_peers_after_every_attempt_is_lost() {
+    let mut network = Network::new(4, 0);
     network.set_filter(|_, _, _| false);
-    execute_blocks(&mut network, 1);
-    network.set_filter(move |from, _, _| from != combiner);
-    execute_blocks(&mut network, 21);
-    for height in 15..=40 {
+    network.execute_block(0..4, 1, 1);
+    network.run_for(1_000);
+    network.set_filter(|_, _, _| true);
+    network.run_for(100 + 3 * STEP_MS);
+    assert_eq!(network.list_height_holders(1), [0, 1, 2, 3]);
+}
+
+#[test]
+fn broadcast_signature_that_a_faulty_combiner_sends_only_to_the_other() {
+    let (mut network, [faulty, honest], _) = create_network();
+    network.set_filter(move |from, to, message| match message {
+        Message::Shares(_) => to == faulty,
+        _ => from != faulty || to == honest,
+    });
+    network.execute_block(0..4, 1, 1);
+    network.run_for(4 * STEP_MS);
+    assert_eq!(network.list_height_holders(1), [0, 1, 2, 3]);
+}
+
+#[test]
+fn sign_without_delay_although_a_combiner_sends_invalid_signatures() {
+    let (mut network, [faulty, _], _) = create_network();
+    network.set_filter(move |from, _, message| {
+        if let Message::Signatures(signatures) = message
+            && from == faulty
+        {
+            signatures[0].signature.0[0] ^= 0x20;
+        }
+        true
+    });
+    for height in 1..=8 {
+        network.execute_block(0..4, height, 1);
+        network.run_for(3 * STEP_MS);
         assert_eq!(network.list_height_holders(height), [0, 1, 2, 3]);
     }
-}
-
-#[test]
-fn replace_silent_combiner_although_clients_obtain_every_signature() {
-    let (mut network, combiner, others) = create_network();
-    network.set_filter(move |from, _, _| from != combiner);
-    network.execute_block(0..4, 1, 1);
-    others
-        .into_iter()
-        .for_each(|index| request_signature(&mut network, index, 1));
-    network.run_for(500);
-    assert!(
-        others
-            .iter()
-            .all(|index| network.get_combiner(*index) != combiner)
-    );
-}
-
-#[test]
-fn keep_combiner_that_only_f_members_oppose() {
-    let (mut network, combiner, [faulty, ..]) = create_network();
-    let terms = CombinerTerms {
-        epoch: Epoch(1),
-        current: u64::MAX,
-        requested: u64::MAX,
-    };
-    (0..4).for_each(|to| network.inject_message(faulty, to, Message::CombinerTerms(terms)));
-    network.set_filter(move |_, to, _| to != faulty);
-    execute_blocks(&mut network, 1);
-    assert!((0..4).all(|index| network.get_combiner(index) == combiner));
-    assert_eq!(network.list_height_holders(20).len(), 3);
-}
-
-#[test]
-fn learn_replacement_that_was_missed_during_an_outage() {
-    let (mut network, combiner, [absent, present, _]) = create_network();
-    network.set_filter(move |from, to, message| match message {
-        Message::CombinerTerms(_) => to != absent,
-        Message::Signatures(_) => from != combiner,
-        _ => true,
-    });
-    execute_blocks(&mut network, 1);
-    let successor = network.get_combiner(present);
-    assert_ne!(network.get_combiner(absent), successor);
-    network.set_filter(|_, _, _| true);
-    execute_blocks(&mut network, 21);
-    assert!((0..4).all(|index| network.get_combiner(index) == successor));
 }
 
 #[test]
@@ -224,7 +190,7 @@ fn keep_suspect_of_periods_that_sends_valid_block_shares() {
 
 #[test]
 fn request_late_blocks_at_most_once_per_retry_interval() {
-    let (mut network, _, [requester, peer, _]) = create_network();
+    let (mut network, _, [requester, peer]) = create_network();
     let request_count = std::rc::Rc::new(std::cell::Cell::new(0));
     let counter = request_count.clone();
     network.set_filter(move |from, to, message| {

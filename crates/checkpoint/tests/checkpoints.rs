@@ -214,12 +214,8 @@ fn sign_across_epoch_switch_without_requests_or_blame() {
     network.switch_epoch(0..3, 2, 1..5);
     network.run_for(2 * STEP_MS);
     assert_eq!(network.list_period_holders(5), [0, 1, 2, 3, 4]);
-    let expected = Statistics {
-        combiner: Some(OperatorId(network.get_combiner(1) as u16)),
-        ..Statistics::default()
-    };
     for operator in &network.operators {
-        assert_eq!(operator.signer.get_statistics(), expected);
+        assert_eq!(operator.signer.get_statistics(), Statistics::default());
     }
 }
 

@@ -6,7 +6,7 @@ use std::{cell::RefCell, rc::Rc};
 
 use common::*;
 use vidalia_checkpoint::*;
-use vidalia_types::{Epoch, Height, OperatorId, hash_value};
+use vidalia_types::Height;
 
 const MEMBER_COUNT: usize = 31;
 const FAULTY_COUNT: usize = 10;
@@ -15,17 +15,16 @@ const BLOCK_COUNT: u64 = 40;
 /// The messages that were delivered, with their senders.
 type Trace = Rc<RefCell<Vec<(usize, Message)>>>;
 
-/// Returns a network and its first combiner. `filter` gets a sender's distance after that combiner.
-fn create_network(filter: fn(usize, &mut Message) -> bool) -> (Network, usize, Trace) {
-    let mut network = Network::new(MEMBER_COUNT, 0);
-    let (combiner, trace) = (network.get_combiner(0), Trace::default());
+/// `filter` gets the sender of each message.
+fn create_network(filter: fn(usize, &mut Message) -> bool) -> (Network, Trace) {
+    let (mut network, trace) = (Network::new(MEMBER_COUNT, 0), Trace::default());
     let writer = trace.clone();
     network.set_filter(move |from, _, message| {
-        let is_delivered = filter((from + MEMBER_COUNT - combiner) % MEMBER_COUNT, message);
+        let is_delivered = filter(from, message);
         (writer.borrow_mut()).extend(is_delivered.then(|| (from, message.clone())));
         is_delivered
     });
-    (network, combiner, trace)
+    (network, trace)
 }
 
 /// Executes a block every 100 ms and seals a period every 2 s; operator `slow` is `lag_blocks`
@@ -52,80 +51,41 @@ fn run_load(network: &mut Network, slow: usize, lag_blocks: u64) {
     }
 }
 
-fn compute_max_latency_ms(network: &Network, index: usize) -> u64 {
-    let signed_at_ms = &network.operators[index].signed_at_ms;
-    (0..BLOCK_COUNT)
-        .map(|height| signed_at_ms[&Subject::Height(Height(height))] - 100 * height)
-        .max()
-        .unwrap()
+/// Returns when the first attempt with an honest combiner has delivered the signature of `height`.
+fn find_delivery_ms(network: &Network, height: u64) -> u64 {
+    let has_honest_combiner = |attempt: &u64| {
+        let combiners = network.list_combiners(height, *attempt);
+        combiners.iter().any(|index| *index >= FAULTY_COUNT)
+    };
+    160 * (0..3).find(has_honest_combiner).unwrap() + 2 * STEP_MS
 }
 
 #[test]
-fn keep_combiner_and_bound_traffic_when_last_share_is_late() {
-    for lag_blocks in [10, 25] {
-        let (mut network, combiner, trace) =
-            create_network(|distance, _| !(1..=FAULTY_COUNT).contains(&distance));
-        let [slow, observer] =
-            [1, 2].map(|offset| (combiner + MEMBER_COUNT - offset) % MEMBER_COUNT);
+fn sign_with_the_last_share_and_bound_traffic_while_it_is_late() {
+    for lag_blocks in [0, 10, 25] {
+        let (mut network, trace) = create_network(|from, _| from >= FAULTY_COUNT);
+        let [slow, observer] = [MEMBER_COUNT - 1, MEMBER_COUNT - 2];
         run_load(&mut network, slow, lag_blocks);
-        assert_eq!(
-            compute_max_latency_ms(&network, observer),
-            100 * lag_blocks + 2 * STEP_MS
-        );
-        let trace = trace.borrow();
-        assert!(!(trace.iter()).any(|(_, message)| matches!(message, Message::CombinerTerms(_))));
-        let sent_count = trace.iter().filter(|(from, _)| *from == observer).count() as u64;
-        let rate = sent_count * 1_000 / network.now.monotonic_ms;
-        assert!(rate <= 45, "{rate} messages per second");
-    }
-}
-
-#[test]
-fn deliver_every_signature_while_silent_combiner_is_replaced() {
-    let (mut network, combiner, _) = create_network(|distance, _| distance >= FAULTY_COUNT);
-    run_load(&mut network, combiner, 0);
-    let mut order = Vec::from_iter(0..MEMBER_COUNT);
-    order.sort_by_key(|index| {
-        hash_value(
-            "vidalia/collector/v1",
-            &(Epoch(1), OperatorId(*index as u16)),
-        )
-        .0
-    });
-    let start_ms = network.now.unix_ms - network.now.monotonic_ms;
-    let has_honest_collector = |time_ms: &u64| {
-        let slice = ((start_ms + time_ms) / 100) as usize % MEMBER_COUNT;
-        let collector = order[(MEMBER_COUNT - slice) % MEMBER_COUNT];
-        (collector + MEMBER_COUNT - combiner) % MEMBER_COUNT >= FAULTY_COUNT
-    };
-    let find_collection_ms = |height: u64| {
-        (100 * height + 200..)
-            .step_by(100)
-            .find(has_honest_collector)
-            .unwrap()
-    };
-    for index in (FAULTY_COUNT..MEMBER_COUNT).map(|distance| (combiner + distance) % MEMBER_COUNT) {
         for height in 0..BLOCK_COUNT {
-            // Three messages follow the collection, and a poll combines three blocks.
-            let collection_ms = find_collection_ms(height);
-            let earlier_count = (0..height)
-                .filter(|other| find_collection_ms(*other) == collection_ms)
-                .count() as u64;
-            let deadline_ms = collection_ms + (3 + earlier_count / 3) * STEP_MS;
-            let signed_ms = network.operators[index].signed_at_ms[&Subject::Height(Height(height))];
+            let signed_at_ms = &network.operators[observer].signed_at_ms;
+            let latency_ms = signed_at_ms[&Subject::Height(Height(height))] - 100 * height;
+            let max_latency_ms = 100 * lag_blocks + find_delivery_ms(&network, height);
             assert!(
-                signed_ms <= deadline_ms,
-                "operator {index} got height {height} at {signed_ms} ms, after {deadline_ms} ms"
+                latency_ms <= max_latency_ms,
+                "height {height}: {latency_ms} ms"
             );
         }
-        assert_ne!(network.get_combiner(index), combiner);
+        let trace = trace.borrow();
+        let sent_count = trace.iter().filter(|(from, _)| *from == observer).count() as u64;
+        let rate = sent_count * 1_000 / network.now.monotonic_ms;
+        // Each of three combiners may cost 45.
+        assert!(rate <= 3 * 45, "{rate} messages per second");
     }
 }
 
 #[test]
 fn ask_three_peers_per_retry_interval_and_all_once_per_cycle() {
-    let (mut network, combiner, trace) = create_network(|_, _| true);
-    let requester = (combiner + 1) % MEMBER_COUNT;
+    let ((mut network, trace), requester) = (create_network(|_, _| true), 1);
     for height in 1..=96 {
         network.execute_block(requester..requester + 1, height, 1);
         network.update_signers(requester..requester + 1, |signer, now| {
@@ -144,12 +104,14 @@ fn ask_three_peers_per_retry_interval_and_all_once_per_cycle() {
 
 #[test]
 fn combine_block_without_searching_for_suspects_of_periods() {
-    let (mut network, combiner, _) = create_network(|distance, message| {
-        if distance % 3 == 1 {
+    let (mut network, _) = create_network(|from, message| {
+        if from % 3 == 1 {
             corrupt_shares(message);
         }
         true
     });
+    let mut combiners = network.list_combiners(1, 0).into_iter();
+    let combiner = combiners.find(|index| index % 3 != 1).unwrap();
     network.seal_periods(0..MEMBER_COUNT, 1..2);
     network.run_for(100);
     network.operators[combiner].scheme.take_verification_count();

@@ -101,11 +101,11 @@ fn evict_loaded_statement_after_its_retention() {
     assert!(!network.operators[0].signer.is_request_pending(OLD));
 }
 
-/// Returns the time until a requester has the signature of a new block without its combiner, while
+/// Returns the time until a requester has the signature of a new block without its first combiners, while
 /// `lookup_count` requests for older blocks are pending.
 fn measure_signature_delay_ms(lookup_count: u64) -> u64 {
     let mut network = Network::new(4, 0);
-    let requester = (network.get_combiner(0) + 1) % 4;
+    let requester = network.list_combiners(lookup_count + 1, 1)[0];
     let request_height = |network: &mut Network, height| {
         let signer = &mut network.operators[requester].signer;
         signer.request_signature(network.now, Subject::Height(Height(height)));
@@ -120,18 +120,16 @@ fn measure_signature_delay_ms(lookup_count: u64) -> u64 {
     network.run_for(STEP_MS);
     let (height, start_ms) = (lookup_count + 1, network.now.monotonic_ms);
     network.execute_block(0..4, height, 1);
+    // A waiting client causes a request after this time.
+    network.run_for(300);
     request_height(&mut network, height);
     network.run_for(1_000);
     network.operators[requester].signed_at_ms[&Subject::Height(Height(height))] - start_ms
 }
 
 #[test]
-#[should_panic(expected = "known issue: lookups of old blocks delay a current one")]
 fn sign_current_block_without_delay_during_lookups_of_old_blocks() {
     let [expected_ms, actual_ms] = [0, 199].map(measure_signature_delay_ms);
-    assert!(actual_ms <= expected_ms + 400, "{actual_ms} ms");
-    assert!(
-        actual_ms <= expected_ms + STEP_MS,
-        "known issue: lookups of old blocks delay a current one from {expected_ms} to {actual_ms} ms"
-    );
+    assert_eq!(actual_ms, expected_ms);
+    assert!(actual_ms <= 200, "{actual_ms} ms");
 }

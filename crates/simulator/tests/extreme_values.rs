@@ -1,6 +1,6 @@
 //! A faulty member sends well-formed messages whose numbers are at their bounds.
 
-use vidalia_checkpoint::{CombinerTerms, Message as SigningMessage, SignatureRequest, Subject};
+use vidalia_checkpoint::{Message as SigningMessage, SignatureRequest, Subject};
 use vidalia_consensus::{BatchQuery, Body, Progress, sign_batch};
 use vidalia_replica::{Message, TimeMessage};
 use vidalia_simulator::{Cluster, Delivery, OperatorSet, Scenario, Setup, Violation};
@@ -71,7 +71,6 @@ fn list_other_messages(epoch: Epoch, first: u64, second: u64) -> Vec<Message> {
             catch_up::Request::Batches { height: start, indices: vec![0, 0, u16::MAX] },
         ],
         [
-            Message::Signing(SigningMessage::CombinerTerms(CombinerTerms { epoch, current: first, requested: second })),
             Message::Signing(SigningMessage::Requests(signature_requests.into())),
             Message::CatchUp(catch_up::Message::Committed(end)),
             Message::Time(TimeMessage::Report { sent_ms: first, unix_ms: second }),
@@ -84,7 +83,7 @@ fn list_other_messages(epoch: Epoch, first: u64, second: u64) -> Vec<Message> {
 }
 
 #[test]
-fn keep_leader_combiner_and_log_when_a_member_sends_extreme_values() -> Result<(), Violation> {
+fn keep_leader_and_log_when_a_member_sends_extreme_values() -> Result<(), Violation> {
     let mut scenario = Scenario::new(0, Setup::new(4));
     scenario.load_ms = 40_000;
     let mut cluster = Cluster::open(&scenario)?;
@@ -93,8 +92,7 @@ fn keep_leader_combiner_and_log_when_a_member_sends_extreme_values() -> Result<(
     let initial = get_status(&cluster, OperatorId(0));
     let consensus = initial.consensus.as_ref().unwrap();
     let mut honest = OperatorSet::from_iter((0..4).map(OperatorId));
-    let has_no_role =
-        |id: &OperatorId| *id != consensus.leader && Some(*id) != initial.shares.combiner;
+    let has_no_role = |id: &OperatorId| *id != consensus.leader;
     let faulty = honest.iter().copied().find(has_no_role).unwrap();
     honest.remove(&faulty);
     cluster.mark_byzantine(faulty);
@@ -127,7 +125,6 @@ fn keep_leader_combiner_and_log_when_a_member_sends_extreme_values() -> Result<(
     for operator in honest {
         let status = get_status(&cluster, operator);
         assert_eq!(status.consensus.as_ref().unwrap().view, consensus.view);
-        assert_eq!(status.shares.combiner, initial.shares.combiner);
         assert_eq!(status.rebuild_count, 0);
         assert!(status.executed_request_count > initial.executed_request_count);
         let log = cluster.get_frontend(operator).unwrap().get_log();

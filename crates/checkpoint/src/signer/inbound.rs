@@ -4,8 +4,8 @@ use vidalia_types::{Now, OperatorId, Recipient};
 
 use super::ThresholdSigner;
 use crate::{
-    GroupSignature, MAX_MESSAGE_ITEMS, Message, Share, SignatureRequest, Subject,
-    statistics::Fault, store::VerifiedSignature,
+    GroupSignature, MAX_MESSAGE_ITEMS, Message, Share, SignatureRequest, statistics::Fault,
+    store::VerifiedSignature,
 };
 
 impl ThresholdSigner {
@@ -20,9 +20,6 @@ impl ThresholdSigner {
         {
             return;
         }
-        if let Some(active) = &mut self.active {
-            active.rotation.record_message(now.monotonic_ms, from);
-        }
         match message {
             Message::Shares(shares) => {
                 for share in shares {
@@ -35,14 +32,6 @@ impl ThresholdSigner {
                 }
             }
             Message::Requests(requests) => self.answer_requests(now, from, &requests),
-            Message::CombinerTerms(terms) => {
-                if let Some(active) = &mut self.active
-                    && self.peers.try_charge_requests(now.monotonic_ms, from, 0)
-                    && let Some(own) = active.rotation.handle_terms(from, terms)
-                {
-                    self.send_message(Recipient::Operator(from), Message::CombinerTerms(own));
-                }
-            }
         }
     }
 
@@ -86,7 +75,7 @@ impl ThresholdSigner {
                 collection.conflicting_senders |= sender;
             }
         } else if slot.signature.is_none()
-            // A block share is resent to each new combiner and requester, which is no timeout.
+            // A block share is resent to each requester, which is no timeout.
             && (share.subject.needs_proof() || !collection.shares.contains(index))
             && collection
                 .shares
@@ -101,11 +90,6 @@ impl ThresholdSigner {
         let subject = signed.statement.get_subject();
         if self.store.find_signature(subject).is_none() && self.store.has_room_for(subject) {
             self.verify_signature(now, from, signed);
-        }
-        if let (Subject::Height(height), Some(active)) = (subject, &mut self.active)
-            && self.store.find_signature(subject) == Some(signed)
-        {
-            active.rotation.record_delivery(from, height);
         }
     }
 
@@ -122,9 +106,7 @@ impl ThresholdSigner {
             .scheme
             .verify(&[&active.group_key], dst, &message, &signed.signature)
         {
-            if Some(from) != self.combiner {
-                active.routing.last_responder = Some(from);
-            }
+            active.routing.last_responder = Some(from);
             self.accept_signature(VerifiedSignature {
                 signed,
                 is_restored: false,

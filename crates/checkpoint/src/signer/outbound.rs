@@ -1,18 +1,23 @@
 //! Own shares and the combination of shares.
 
+use std::collections::BTreeMap;
+
 use vidalia_crypto::BlsSecretKey;
 use vidalia_types::{Epoch, Height, Now, Recipient};
 
 use super::ThresholdSigner;
 use crate::{
-    Action, GroupSignature, MAX_MESSAGE_ITEMS, Message, Share, Statement, Subject,
-    schedule::{HEIGHT_RETRY_MS, PERIOD_RETRY_MS},
+    Action, GroupSignature, MAX_MESSAGE_ITEMS, Message, Share, Subject,
+    schedule::PERIOD_RETRY_MS,
     statistics::Fault,
     store::{ALL_HEIGHTS, VerifiedSignature},
 };
 
 /// Most subjects combined in one poll. A combination of 67 shares takes about 3 ms.
 const MAX_COMBINATIONS_PER_POLL: usize = 3;
+/// A block share goes to other combiners after this time without the signature, in this many attempts.
+const COMBINER_TIMEOUT_MS: u64 = 160;
+const MAX_COMBINER_ATTEMPTS: u64 = 3;
 
 impl ThresholdSigner {
     /// Does a bounded amount of pending work and returns the resulting actions. Call it after
@@ -22,7 +27,6 @@ impl ThresholdSigner {
             if std::mem::take(&mut self.has_new_subjects) {
                 self.drain_early_shares();
             }
-            self.update_combiner(now);
             self.send_eager_shares(now);
             self.run_timers(now);
             self.collect_late_signatures(now);
@@ -96,42 +100,28 @@ impl ThresholdSigner {
             .set_timer(subject, now.monotonic_ms + PERIOD_RETRY_MS);
     }
 
-    /// Requests another combiner if this one withholds a signature, and gives a new one the outstanding shares.
-    fn update_combiner(&mut self, now: Now) {
-        let is_signed = |height| self.store.find_signature(Subject::Height(height)).is_some();
-        if let Some(active) = &mut self.active
-            && let Some(terms) = active.rotation.poll_broadcast(now.monotonic_ms, is_signed)
-        {
-            self.send_message(Recipient::All, Message::CombinerTerms(terms));
-        }
-        let combiner = self.get_combiner();
-        if std::mem::replace(&mut self.combiner, combiner) != combiner {
-            self.unsent.extend(&self.eager_heights);
-        }
-    }
-
+    /// Sends the due block shares to their combiners.
     fn send_eager_shares(&mut self, now: Now) {
-        let Some(combiner) = self.combiner else {
-            return;
-        };
-        let last_height = (self.limit).map_or(Height(u64::MAX), |limit| limit.last_height);
-        let mut shares = Vec::new();
-        for height in Vec::from_iter(self.unsent.extract_if(..=last_height, |_| true)) {
-            let subject = Subject::Height(height);
-            let share = self.try_sign(subject);
-            if combiner == self.operator {
-                if let Some(slot) = self.store.find_unsigned(subject) {
-                    slot.is_combiner = true;
-                }
-                (self.schedule).set_timer(subject, now.monotonic_ms + HEIGHT_RETRY_MS);
-            } else if let (Some(share), Some(active)) = (share, &mut self.active)
-                && let Statement::Block(digest) = &self.store.slots[&subject].statement
-            {
-                active.rotation.record_share(now, &digest.record);
-                shares.push(share);
+        let last_height = (self.limit).map_or(Height(0), |limit| limit.last_height);
+        let mut due = Vec::new();
+        for (height, attempts) in self.eager_heights.range_mut(..=last_height) {
+            if now.monotonic_ms >= attempts.due_ms && attempts.count < MAX_COMBINER_ATTEMPTS {
+                due.push((*height, attempts.count));
+                attempts.due_ms = now.monotonic_ms + COMBINER_TIMEOUT_MS;
+                attempts.count += 1;
             }
         }
-        self.send_message(Recipient::Operator(combiner), Message::Shares(shares));
+        let mut messages = BTreeMap::<_, Vec<_>>::new();
+        for (height, attempt) in due {
+            let share = self.try_sign(Subject::Height(height));
+            for combiner in self.list_combiners(height, attempt) {
+                messages.entry(combiner).or_default().extend(share);
+            }
+        }
+        messages.remove(&self.operator);
+        for (combiner, shares) in messages {
+            self.send_message(Recipient::Operator(combiner), Message::Shares(shares));
+        }
     }
 
     /// Tries to combine up to `MAX_COMBINATIONS_PER_POLL` subjects. A signature cancels the timer
@@ -180,7 +170,9 @@ impl ThresholdSigner {
                 &mut active.block_signers
             }
         };
-        let should_announce = slot.collection.is_collector && !slot.is_combiner;
+        let is_eager =
+            matches!(subject, Subject::Height(height) if self.eager_heights.contains_key(&height));
+        let should_announce = (slot.collection.is_collector || is_eager) && !slot.is_combiner;
         let signature = shares.try_interpolate(signers, &active.group_key, dst, &message);
         let newly_invalid = shares.get_invalid_senders() & !known_invalid;
         self.record_faults(Fault::InvalidShare, newly_invalid);

@@ -35,7 +35,7 @@ impl ThresholdSigner {
             .map(|(subject, _)| *subject)
             .filter(is_late)
             .take(MAX_COLLECTED_OLD_HEIGHTS)
-            .chain(self.eager_heights.iter().copied().map(Subject::Height))
+            .chain(self.eager_heights.keys().copied().map(Subject::Height))
             .chain(self.store.find_newest_period())
             .filter(is_late)
             .collect();
@@ -98,12 +98,8 @@ impl ThresholdSigner {
                 slot.collection.shares.mark_overdue();
             }
             self.combinable.insert(subject);
-            let needs_all_peers = if is_period {
-                is_gap
-            } else {
-                self.combiner == Some(self.operator)
-                    || (is_gap && std::mem::replace(&mut slot.collection.is_gap_sampled, true))
-            };
+            let needs_all_peers = is_gap
+                && (is_period || std::mem::replace(&mut slot.collection.is_gap_sampled, true));
             if needs_all_peers || !is_member || slot.late_from_ms.is_none() {
                 broadcast.push(request);
                 continue;

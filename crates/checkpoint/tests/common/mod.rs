@@ -207,15 +207,12 @@ impl Network {
         self.list_holders(Subject::Height(Height(height)))
     }
 
-    /// Returns the combiner of block signatures, according to operator `index`.
-    pub fn get_combiner(&self, index: usize) -> usize {
-        self.operators[index]
+    /// Returns the recipients of the shares of `height` in `attempt`.
+    pub fn list_combiners(&self, height: u64, attempt: u64) -> Vec<usize> {
+        let combiners = self.operators[0]
             .signer
-            .get_statistics()
-            .combiner
-            .unwrap()
-            .0
-            .into()
+            .list_combiners(Height(height), attempt);
+        combiners.into_iter().map(|id| id.0.into()).collect()
     }
 
     pub fn count_sent_messages(&self) -> usize {

@@ -12,7 +12,7 @@ use vidalia_types::{Acknowledgment, Height, RequestId};
 
 use crate::driver::CoreHandle;
 
-/// Time for which the combiner may leave an executed block unsigned before this operator asks its
+/// Time for which the combiners may leave an executed block unsigned before this operator asks its
 /// peers for shares.
 const SIGNATURE_DELAY: Duration = Duration::from_millis(300);
 /// Execution sends no notification, so the task also looks for results at this interval.

@@ -38,24 +38,19 @@ fn replace_a_leader_that_reports_stale_time() {
 }
 
 #[test]
-fn replace_a_combiner_that_withholds_acknowledgment_signatures() {
-    let get_combiner = |status: &vidalia_replica::Status| status.shares.combiner.unwrap();
+fn acknowledge_within_a_second_while_combiners_withhold_signatures() {
     for (scenario, report) in run_seeds(FirstLeader::Honest, |scenario| {
-        let rehearsal = run_scenario(scenario).unwrap();
-        scenario.faulty.pop_last();
-        (scenario.faulty).insert(get_combiner(&rehearsal.initial_statuses[&OperatorId(0)]));
         add_endless_fault(
             scenario,
             FaultKind::WithheldVotes(WithholdingMode::AllPeers),
         )
     }) {
-        for operator in list_honest(&scenario) {
-            assert!(
-                !scenario
-                    .faulty
-                    .contains(&get_combiner(&report.statuses[&operator]))
-            );
-        }
+        let latency_ms = report.max_acknowledgment_ms;
+        assert!(
+            latency_ms <= 1_000,
+            "seed {}: {latency_ms} ms",
+            scenario.seed
+        );
         let (first_view, last_view, _) = get_views(&scenario, &report);
         assert_eq!(first_view, last_view, "seed {}", scenario.seed);
     }

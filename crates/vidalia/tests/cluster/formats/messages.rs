@@ -204,11 +204,6 @@ fn encode_signing_messages() -> Samples {
             subject: Subject::Height(HEIGHT),
             held_shares: 25,
         }]),
-        signing::Message::CombinerTerms(signing::CombinerTerms {
-            epoch: Epoch(3),
-            current: 26,
-            requested: 27,
-        }),
     ];
     encode_values("signing", &messages)
 }
