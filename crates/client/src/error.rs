@@ -42,7 +42,7 @@ pub enum ConfigurationError {
 /// A read that returned no trustworthy answer.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReadError {
-    /// More members than can be faulty have signed this error code.
+    /// More members than can be faulty have signed this error code, or the client has confirmed it.
     #[error("{}", escape_server_text(.0))]
     Refused(ErrorResponse),
     #[error("no valid answer; last error: {}", escape_server_text(.last_error))]

@@ -23,6 +23,7 @@
 
 mod account_feed;
 mod agreement;
+mod block_proofs;
 mod client;
 mod clock;
 mod coalescing;
@@ -50,6 +51,7 @@ mod transport;
 mod upload_window;
 
 pub use account_feed::{AccountUpdate, Reconciliation};
+pub use block_proofs::{BlockQuery, ProvedWrite, VerifiedBlockProof};
 pub use client::{Client, ClientOptions, get_unix_ms};
 pub use clock::ClockOffset;
 pub use download_window::DownloadWindow;

@@ -9,9 +9,10 @@ use vidalia_types::{
 };
 
 use crate::{
-    Client, ReadError, SubmitError,
+    Client, ProvedWrite, ReadError, SubmitError,
     prior_versions::{CallStart, UNPLEDGED_VERSION},
     request::{SignedRequest, UnsignedRequest},
+    submission::ProofRequest,
 };
 
 /// Returns whether `operation` ends a pledge. Its signer does not consent to becoming the pledgee, so
@@ -91,7 +92,42 @@ impl Client {
         account: AccountId,
         id: ReceiptId,
         build_operation: impl Fn(VersionedReceipt) -> Operation,
+        record_request: impl FnMut(&SignedRequest),
+    ) -> Result<Acknowledgment, SubmitError> {
+        self.run_write((key, account), id, build_operation, record_request, None)
+            .await
+    }
+
+    /// Like [`Client::write_observed_receipt`], and also returns a block proof of receipt `id`, which
+    /// usually arrives with the acknowledgment.
+    pub async fn write_proved_receipt(
+        &self,
+        key: &SigningKey,
+        account: AccountId,
+        id: ReceiptId,
+        build_operation: impl Fn(VersionedReceipt) -> Operation,
+        record_request: impl FnMut(&SignedRequest),
+    ) -> Result<ProvedWrite, SubmitError> {
+        let (ids, signer) = (&[id], (key, account));
+        let mut proof = ProofRequest { ids, proof: None };
+        let write = self.run_write(
+            signer,
+            id,
+            build_operation,
+            record_request,
+            Some(&mut proof),
+        );
+        let acknowledgment = write.await?;
+        Ok(self.complete_proved_write(acknowledgment, proof).await)
+    }
+
+    async fn run_write(
+        &self,
+        (key, account): (&SigningKey, AccountId),
+        id: ReceiptId,
+        build_operation: impl Fn(VersionedReceipt) -> Operation,
         mut record_request: impl FnMut(&SignedRequest),
+        mut proof: Option<&mut ProofRequest<'_>>,
     ) -> Result<Acknowledgment, SubmitError> {
         let start = CallStart {
             instant: Instant::now(),
@@ -107,7 +143,7 @@ impl Client {
         };
         let request = sign_operation(build_version(version)).await?;
         record_request(&request);
-        let acknowledgment = self.submit_request(&request).await?;
+        let acknowledgment = (self.submit_proved_request(&request, proof.as_deref_mut())).await?;
         if is_pledge_end || acknowledgment.result.outcome != Outcome::VersionConflict {
             return Ok(acknowledgment);
         }
@@ -118,7 +154,7 @@ impl Client {
         };
         let request = sign_operation(build_version(version)).await?;
         record_request(&request);
-        self.submit_request(&request).await
+        self.submit_proved_request(&request, proof).await
     }
 
     async fn fetch_unverified_version(&self, id: ReceiptId) -> Result<u32, ReadError> {

@@ -11,10 +11,11 @@ use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use vidalia_types::{
-    Acknowledgment,
+    Acknowledgment, ReceiptId,
     api::{BatchResponse, ErrorCode, ErrorResponse, MAX_BODY_BYTES, RequestStatus},
-    append_request,
+    append_request, encode,
 };
+use vidalia_verify::{BlockProof, ProvedBatchResponse};
 
 use crate::{
     Client, SignedRequest, SubmitError,
@@ -39,8 +40,15 @@ const MIN_UPLOAD_BYTES_PER_MS: usize = 250;
 /// A verified acknowledgment, which may prove a rejection, or the reason for its absence.
 pub type SubmitResult = Result<Acknowledgment, SubmitError>;
 
+/// Receipts to prove with the acknowledgments of a submission, and the last, unverified proof.
+pub(crate) struct ProofRequest<'a> {
+    pub ids: &'a [ReceiptId],
+    pub proof: Option<BlockProof>,
+}
+
 /// The requests of one HTTP body.
-struct Submission<'a, F> {
+struct Submission<'a, 'b, F> {
+    proof_request: Option<&'a mut ProofRequest<'b>>,
     client: &'a Client,
     requests: &'a [SignedRequest],
     report_result: F,
@@ -56,7 +64,7 @@ struct Submission<'a, F> {
     expiry_refusals: Vec<(usize, String)>,
 }
 
-impl<F: FnMut(usize, SubmitResult)> Submission<'_, F> {
+impl<F: FnMut(usize, SubmitResult)> Submission<'_, '_, F> {
     fn close_request(&mut self, index: usize) {
         self.is_resolved[index] = true;
         self.remaining_count -= 1;
@@ -127,12 +135,23 @@ impl<F: FnMut(usize, SubmitResult)> Submission<'_, F> {
     }
 }
 
-fn parse_statuses(reply: Reply, expected_count: usize) -> Result<Vec<RequestStatus>, String> {
+fn parse_statuses(
+    reply: Reply,
+    expected_count: usize,
+    proof_request: Option<&mut ProofRequest>,
+) -> Result<Vec<RequestStatus>, String> {
     let body = match reply.content {
         Ok(body) => body,
         Err(error) => return Ok(vec![RequestStatus::Refused { error }; expected_count]),
     };
-    let BatchResponse { results } = parse_binary(&body)?;
+    let results = match proof_request {
+        None => parse_binary::<BatchResponse>(&body)?.results,
+        Some(request) => {
+            let ProvedBatchResponse { results, proof } = parse_binary(&body)?;
+            request.proof = proof;
+            results
+        }
+    };
     if results.len() != expected_count {
         return Err(format!(
             "expected {expected_count} results, got {}",
@@ -142,24 +161,31 @@ fn parse_statuses(reply: Reply, expected_count: usize) -> Result<Vec<RequestStat
     Ok(results)
 }
 
-impl<F: FnMut(usize, SubmitResult)> Exchange for Submission<'_, F> {
+impl<F: FnMut(usize, SubmitResult)> Exchange for Submission<'_, '_, F> {
     fn build_call(&mut self, operator: usize) -> Call {
         let is_open = |index: &usize| !self.is_resolved[*index];
         let indexes: Vec<usize> = (0..self.requests.len()).filter(is_open).collect();
-        let mut payload = Vec::new();
-        for index in &indexes {
-            append_request(&mut payload, &self.requests[*index].bytes);
-        }
+        let requests = indexes.iter().map(|index| &self.requests[*index].bytes);
+        let (route, payload) = match &self.proof_request {
+            None => {
+                let mut payload = Vec::new();
+                requests.for_each(|request| append_request(&mut payload, request));
+                ("batch", payload)
+            }
+            Some(proof) => (
+                "block-proof",
+                encode(&(Vec::from_iter(requests), proof.ids)),
+            ),
+        };
         self.calls.insert(operator, indexes);
-        Call::build_post(
-            format!("/v1/requests/batch?wait_ms={WRITE_WAIT_MS}"),
-            payload,
-        )
+        let path = format!("/v1/requests/{route}?wait_ms={WRITE_WAIT_MS}");
+        Call::build_post(path, payload)
     }
 
     fn handle_reply(&mut self, operator: usize, reply: Reply) -> Verdict {
         let indexes = self.calls.remove(&operator).expect("each reply has a call");
-        let statuses = match parse_statuses(reply, indexes.len()) {
+        let statuses = match parse_statuses(reply, indexes.len(), self.proof_request.as_deref_mut())
+        {
             Ok(statuses) => statuses,
             Err(description) => return Verdict::Invalid(description),
         };
@@ -214,6 +240,20 @@ impl Client {
     pub async fn submit_request(&self, request: &SignedRequest) -> SubmitResult {
         let mut results = self.submit_batch(std::slice::from_ref(request)).await;
         results.remove(0)
+    }
+
+    /// Like [`Client::submit_request`], and asks for the proof of `proof_request` in the same call.
+    pub(crate) async fn submit_proved_request(
+        &self,
+        request: &SignedRequest,
+        proof_request: Option<&mut ProofRequest<'_>>,
+    ) -> SubmitResult {
+        if proof_request.is_none() {
+            return self.submit_request(request).await;
+        }
+        let (requests, mut slot) = (std::slice::from_ref(request), None);
+        (self.send_page(requests, proof_request, |_, result| slot = Some(result))).await;
+        slot.expect("each request of a page gets a result")
     }
 
     /// Submits `requests`, which may execute in any order, and returns one result for each.
@@ -301,7 +341,7 @@ impl Client {
         let (coalescer, timeout) = (&self.shared.coalescer, self.options.submit_timeout);
         let Some(mut queued) = coalescer.try_queue_page(self.first_operator, timeout, requests)
         else {
-            return self.send_page(requests, report_result).await;
+            return self.send_page(requests, None, report_result).await;
         };
         if let Some(call) = queued.new_call {
             tokio::spawn(self.clone().send_shared_call(call));
@@ -320,7 +360,7 @@ impl Client {
                     report_result(index, result);
                 }
             };
-            self.send_page(requests, report_open_result).await;
+            self.send_page(requests, None, report_open_result).await;
         }
     }
 
@@ -343,13 +383,14 @@ impl Client {
         tokio::select! {
             biased;
             _ = join_all(senders.iter().map(|sender| sender.closed())) => {}
-            () = self.send_page(&requests, forward_result) => {}
+            () = self.send_page(&requests, None, forward_result) => {}
         }
     }
 
     async fn send_page(
         &self,
         requests: &[SignedRequest],
+        proof_request: Option<&mut ProofRequest<'_>>,
         report_result: impl FnMut(usize, SubmitResult),
     ) {
         let _open_page = self.shared.coalescer.open_page(self.first_operator);
@@ -373,6 +414,7 @@ impl Client {
             prefers_mirrors: false,
         };
         let mut submission = Submission {
+            proof_request,
             client: self,
             requests,
             report_result,

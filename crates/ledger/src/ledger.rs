@@ -75,6 +75,7 @@ impl Ledger {
                 window: RwLock::new(window),
                 counts: RwLock::new(counts),
                 views: Mutex::default(),
+                block_proofs: Default::default(),
                 terms: terms_store.get_reader(),
                 holdings_once: Once::new(),
             }),
@@ -197,13 +198,14 @@ impl Ledger {
         tables.record_changes(block);
         self.terms_store.append(&tables.commit())?;
         self.summary = self.system.build_summary(&tables, window_block_count);
-        drop(tables);
-
         let digest = BlockDigest {
             registry_id: self.system.registry_id,
             record,
             state_root: self.get_state_root(),
         };
+        (self.shared.block_proofs).record_block(digest, self.summary);
+        drop(tables);
+
         self.shared.window.write().finish_block(digest, results);
         Ok(ExecutionRecord {
             digest,

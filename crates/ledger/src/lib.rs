@@ -9,6 +9,7 @@
     clippy::unwrap_used
 )]
 
+mod block_proofs;
 mod counts;
 mod error;
 mod execution;
@@ -33,6 +34,7 @@ mod terms;
 mod views;
 mod window;
 
+pub use block_proofs::PinnedReceipts;
 pub use error::{LedgerError, LedgerResult};
 pub use genesis::{
     GenesisRecords, compute_genesis_summary, write_generated_state, write_genesis_state,

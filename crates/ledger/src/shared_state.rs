@@ -7,7 +7,10 @@ use vidalia_storage::{FileSystem, TermsReader};
 use vidalia_types::Genesis;
 
 use crate::{
-    counts::CountsTree, signer_keys::SignerKeys, tables::Tables, views::ViewList,
+    counts::CountsTree,
+    signer_keys::SignerKeys,
+    tables::Tables,
+    views::{BlockProofState, ViewList},
     window::ResultWindow,
 };
 
@@ -29,6 +32,7 @@ pub(crate) struct SharedState {
     pub(crate) counts: RwLock<CountsTree>,
     pub(crate) signer_keys: RwLock<SignerKeys>,
     pub(crate) views: Mutex<ViewList>,
+    pub(crate) block_proofs: BlockProofState,
     pub(crate) terms: TermsReader,
     /// Runs the build of the holdings index.
     pub(crate) holdings_once: Once,

@@ -6,7 +6,7 @@ use prefetch_index::prefetch_index;
 use vidalia_types::{Hash, TreeHead};
 
 use crate::{
-    Levels, Page, Record, TreeView, hash_groups, hash_records,
+    Levels, Page, PinnedRecord, Record, TreeView, hash_groups, hash_records,
     hashing::hash_messages,
     large_array::LargeArray,
     levels::store_hashes,
@@ -270,6 +270,25 @@ impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
             first_index,
             records,
             groups,
+        })
+    }
+
+    /// Copies what the proof of record `index` in the last commit needs, or returns `None` if there
+    /// is no such record.
+    pub fn pin_record(&self, index: usize) -> Option<PinnedRecord<R>> {
+        self.assert_committed();
+        self.records.get(index)?;
+        let base_level = self.levels.get_base_level();
+        let first_index = index >> base_level << base_level;
+        let end_index = self.records.len().min(first_index + (1 << base_level));
+        let mut upper_path = Vec::with_capacity(32);
+        self.levels
+            .append_path(index >> base_level, &mut upper_path);
+        Some(PinnedRecord {
+            index,
+            first_index,
+            records: self.records[first_index..end_index].to_vec(),
+            upper_path,
         })
     }
 

@@ -9,7 +9,7 @@ use vidalia_types::{
     QuorumCertificate, RegistryId, SealedPeriods,
 };
 
-use crate::admission::Admission;
+use crate::{admission::Admission, block_reads::BlockReads};
 
 /// Most blocks in one job, so that results reach the signer promptly.
 const MAX_BLOCKS_PER_JOB: usize = 4;
@@ -38,6 +38,8 @@ pub(crate) enum Event {
     UncertifiedLastBlock(Height),
     /// The block of the log at this height is no child of the last executed one. It is not executed.
     UnlinkedBlock(Height),
+    /// Reads of block proofs have their receipts.
+    ReadsPinned,
     /// The log holds no further block.
     ReplayEnded,
 }
@@ -56,6 +58,7 @@ pub(crate) struct Executor {
     queue: VecDeque<CompleteBlock>,
     /// Learns the outcomes of the requests in the own lane.
     admission: (Arc<Admission>, OperatorId),
+    block_reads: Arc<BlockReads>,
     /// The period of the last block for which earlier periods have been sealed.
     open_period: Period,
     is_creating_view: bool,
@@ -67,12 +70,14 @@ impl Executor {
         log: LogReader,
         registry_id: RegistryId,
         admission: (Arc<Admission>, OperatorId),
+        block_reads: Arc<BlockReads>,
     ) -> Self {
         Self {
             ledger: Some(ledger),
             replay: Some((log, registry_id)),
             queue: VecDeque::new(),
             admission,
+            block_reads,
             open_period: Period(0),
             is_creating_view: false,
         }
@@ -109,6 +114,16 @@ impl Executor {
                 replay_blocks(ledger, &log, &registry_id)
             }));
         }
+        let reads = self.block_reads.clone();
+        // In a job of its own, pinning delays no share. A queued block's job pins by itself.
+        if self.queue.is_empty() && reads.has_due_reads() {
+            let ledger = self.ledger.take()?;
+            return Some(Job::new(Queue::Execute, "pin_reads", move || {
+                let has_pinned = reads.pin_due_reads(&ledger.get_reader());
+                let events = Vec::from_iter(has_pinned.then_some(Event::ReadsPinned));
+                Ok(Execution { ledger, events })
+            }));
+        }
         let timestamp_ms = self
             .queue
             .front()
@@ -141,11 +156,13 @@ impl Executor {
         let blocks: Vec<_> = self.queue.drain(..count).collect();
         let (admission, own_lane) = self.admission.clone();
         Some(Job::new(Queue::Execute, "execute_blocks", move || {
-            let events: Vec<_> = blocks
-                .iter()
-                .map(|block| execute_block(&mut ledger, block))
-                .collect::<Result<_, _>>()?;
-            let reader = ledger.get_reader();
+            let (reader, mut has_pinned) = (ledger.get_reader(), false);
+            let mut events = Vec::new();
+            for block in &blocks {
+                has_pinned |= reads.pin_due_reads(&reader);
+                events.push(execute_block(&mut ledger, block)?);
+                reads.record_block();
+            }
             for (block, event) in blocks.iter().zip(&events) {
                 if let Event::Executed(record) = event {
                     let timestamp_ms = record.digest.record.timestamp_ms;
@@ -158,6 +175,7 @@ impl Executor {
                     );
                 }
             }
+            events.extend(has_pinned.then_some(Event::ReadsPinned));
             Ok(Execution { ledger, events })
         }))
     }

@@ -24,6 +24,7 @@ use vidalia_types::{
 use crate::{
     Refusal, Restriction, ServingState, Status, Submission,
     admission::{Admission, PublishedState},
+    block_reads::BlockReads,
     protocol_clock::ClockOrigin,
 };
 
@@ -49,6 +50,10 @@ pub enum ReadError {
     NotReady,
     #[error("this operator has no checkpoint for the period")]
     NotSigned,
+    #[error("this operator has no such signed block with results; a nonce creates one")]
+    NoSignedBlock,
+    #[error(transparent)]
+    Restricted(#[from] Restriction),
     #[error(transparent)]
     Ledger(#[from] LedgerError),
 }
@@ -56,8 +61,8 @@ pub enum ReadError {
 impl ReadError {
     pub fn get_code(&self) -> ErrorCode {
         match self {
-            Self::NotReady => ErrorCode::NotReady,
-            Self::NotSigned => ErrorCode::NotSigned,
+            Self::NotReady | Self::Restricted(_) => ErrorCode::NotReady,
+            Self::NotSigned | Self::NoSignedBlock => ErrorCode::NotSigned,
             Self::Ledger(LedgerError::ViewUnavailable(_)) => ErrorCode::PeriodExpired,
             Self::Ledger(
                 LedgerError::UnknownReceipt(_)
@@ -109,6 +114,7 @@ pub struct Frontend {
     has_corruption: Arc<AtomicBool>,
     clock_origin: Arc<RwLock<ClockOrigin>>,
     pub(crate) admission: Arc<Admission>,
+    pub(crate) block_reads: Arc<BlockReads>,
     log: LogReader,
 }
 
@@ -120,6 +126,7 @@ impl Frontend {
             has_corruption: Arc::default(),
             clock_origin: Arc::default(),
             admission: Arc::new(Admission::new(registry_id, secret_seed)),
+            block_reads: Arc::default(),
             log,
         }
     }
@@ -203,8 +210,14 @@ impl Frontend {
 
     /// Returns the digest of the block at `height` if it is in memory, which recent ones are.
     pub fn get_recent_block_digest(&self, height: Height) -> Option<BlockDigest> {
-        let published = self.published.read();
-        published.blocks.get(&height).map(|(digest, _)| *digest)
+        self.get_recent_block(height).map(|(digest, _)| digest)
+    }
+
+    pub(crate) fn get_recent_block(
+        &self,
+        height: Height,
+    ) -> Option<(BlockDigest, Option<BlsSignature>)> {
+        self.published.read().blocks.get(&height).copied()
     }
 
     pub(crate) fn list_recent_digests(&self) -> Vec<BlockDigest> {
@@ -254,7 +267,10 @@ impl Frontend {
             Some(period) => self.get_checkpoint(period).map_err(LedgerError::from)?,
             None => self.get_latest_checkpoint(),
         };
-        let result = prove(&ledger, &checkpoint.ok_or(ReadError::NotSigned)?);
+        self.report_corruption(prove(&ledger, &checkpoint.ok_or(ReadError::NotSigned)?))
+    }
+
+    pub(crate) fn report_corruption<T>(&self, result: LedgerResult<T>) -> Result<T, ReadError> {
         if let Some(error) = result.as_ref().err().filter(|error| error.is_corruption()) {
             tracing::error!(%error, "local state is corrupt");
             // The terms store reports corrupt terms, which are repaired without a rebuild.

@@ -11,6 +11,8 @@
 )]
 
 mod admission;
+mod block_proofs;
+mod block_reads;
 mod executor;
 mod finished_handover;
 mod frontend;
@@ -37,6 +39,8 @@ mod witness_record;
 mod write_retry;
 
 pub use admission::{Refusal, Submission};
+pub use block_proofs::{BlockRead, BlockReadProgress};
+pub use block_reads::BlockSelector;
 pub use frontend::{AcknowledgmentLookup, ExecutionTime, Frontend, ReadError};
 pub use interface::*;
 pub use known_committee::{KnownPeers, read_known_peers};

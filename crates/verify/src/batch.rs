@@ -27,6 +27,9 @@ pub struct ProofPage {
     pub site_nodes: Vec<Hash>,
 }
 
+/// Leaves of one tree with their paths, by index.
+pub type ProvedLeaves<T> = BTreeMap<u64, (T, Vec<Hash>)>;
+
 /// A self-contained proof of several receipts. Their ids ascend across `pages`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
@@ -63,15 +66,35 @@ impl ProofPage {
         receipts: &[ReceiptProof],
         sites: &[SiteProof],
     ) -> Self {
-        let (terms, terms_nodes) = merge_leaves(&state.terms, receipts, |proof| {
-            (proof.terms.index.into(), (&proof.terms, &proof.terms_path))
+        let terms = receipts.iter().map(|proof| {
+            let leaf = (proof.terms.clone(), proof.terms_path.clone());
+            (proof.terms.index.into(), leaf)
         });
-        let (receipts, receipt_nodes) = merge_leaves(&state.receipts, receipts, |proof| {
-            (proof.receipt.id.0, (&proof.receipt, &proof.receipt_path))
+        let sites = (sites.iter()).map(|proof| {
+            (
+                proof.leaf.id.0.into(),
+                (proof.leaf.clone(), proof.path.clone()),
+            )
         });
-        let (sites, site_nodes) = merge_leaves(&state.sites, sites, |proof| {
-            (proof.leaf.id.0.into(), (&proof.leaf, &proof.path))
+        let receipts = (receipts.iter()).map(|proof| {
+            (
+                proof.receipt.id.0,
+                (proof.receipt, proof.receipt_path.clone()),
+            )
         });
+        Self::from_paths(state, receipts.collect(), terms.collect(), sites.collect())
+    }
+
+    /// Merges the paths in `state` of `receipts`, and of exactly their `terms` and `sites`.
+    pub fn from_paths(
+        state: &StateSummary,
+        receipts: ProvedLeaves<Receipt>,
+        terms: ProvedLeaves<Terms>,
+        sites: ProvedLeaves<Site>,
+    ) -> Self {
+        let (receipts, receipt_nodes) = merge_leaves(&state.receipts, receipts);
+        let (terms, terms_nodes) = merge_leaves(&state.terms, terms);
+        let (sites, site_nodes) = merge_leaves(&state.sites, sites);
         Self {
             receipts,
             receipt_nodes,
@@ -82,7 +105,8 @@ impl ProofPage {
         }
     }
 
-    fn check_inclusion(&self, state: &StateSummary) -> Result<(), VerifyError> {
+    /// Checks that the receipts, and exactly their terms and sites, are in `state`.
+    pub fn check_inclusion(&self, state: &StateSummary) -> Result<(), VerifyError> {
         let list_indexes =
             |get_index: fn(&Receipt) -> u64| self.receipts.iter().map(get_index).collect();
         let indexes = list_indexes(|receipt| receipt.id.0);
@@ -122,19 +146,11 @@ impl ProofPage {
     }
 }
 
-/// Returns the distinct leaves that `select` finds in `proofs`, by index, and their multiproof.
-fn merge_leaves<P, T: Clone>(
-    head: &TreeHead,
-    proofs: &[P],
-    select: impl Fn(&P) -> (u64, (&T, &[Hash])),
-) -> (Vec<T>, Vec<Hash>) {
-    let leaves = BTreeMap::from_iter(proofs.iter().map(select));
-    let paths = leaves.iter().map(|(index, (_, path))| (*index, *path));
+/// Returns `leaves` by index, and their multiproof.
+fn merge_leaves<T>(head: &TreeHead, leaves: ProvedLeaves<T>) -> (Vec<T>, Vec<Hash>) {
+    let paths = leaves.iter().map(|(index, (_, path))| (*index, &path[..]));
     let nodes = merge_paths(paths, head.size);
-    (
-        leaves.into_values().map(|(leaf, _)| leaf.clone()).collect(),
-        nodes,
-    )
+    (leaves.into_values().map(|(leaf, _)| leaf).collect(), nodes)
 }
 
 fn check_leaves<T: BorshSerialize>(

@@ -60,6 +60,31 @@ pub(crate) fn merge_paths<'a>(
     nodes
 }
 
+/// Returns the path of each of `leaves`, which `nodes` prove in a tree of `size` leaves.
+pub(crate) fn split_multiproof(
+    leaves: Vec<(u64, Hash)>,
+    size: u64,
+    nodes: &[Hash],
+) -> Vec<Vec<Hash>> {
+    let mut paths = Vec::from_iter(leaves.iter().map(|_| Vec::with_capacity(32)));
+    // Each node has its hash and the range of `leaves` below it, which is empty for one of `nodes`.
+    let level = (leaves.into_iter().zip(0..))
+        .map(|((index, hash), position)| (index, (hash, position, position + 1)));
+    let mut nodes = nodes.iter().map(|node| (*node, 0, 0));
+    fold_leaves(level.collect(), size, |left, right| {
+        let (start, end) = (left.or(right)?.1, right.or(left)?.2);
+        let (left, right) = (
+            left.or_else(|| nodes.next())?,
+            right.or_else(|| nodes.next())?,
+        );
+        for (node, sibling) in [(left, right), (right, left)] {
+            (paths[node.1..node.2].iter_mut()).for_each(|path| path.push(sibling.0));
+        }
+        Some((hash_node(&left.0, &right.0), start, end))
+    });
+    paths
+}
+
 /// Computes the value of the root, level by level and from left to right. `combine` gets `None` for
 /// a child that is above no leaf of `level`.
 fn fold_leaves<T: Copy>(
@@ -113,6 +138,27 @@ mod tests {
             false => [right_path, vec![left_root]],
         };
         (hash_node(&left_root, &right_root), path.concat())
+    }
+
+    #[test]
+    fn split_each_multiproof_into_its_paths() {
+        let leaves = Vec::from_iter((0..11).map(|index| hash_leaf(&[index])));
+        for subset in 1..1u32 << leaves.len() {
+            let indexes = Vec::from_iter((0..11u64).filter(|index| subset >> index & 1 == 1));
+            let get_path = |index: &u64| build_path(&leaves, *index as usize).1;
+            let paths = Vec::from_iter(indexes.iter().map(get_path));
+            let nodes = merge_paths(
+                indexes
+                    .iter()
+                    .copied()
+                    .zip(paths.iter().map(|path| &path[..])),
+                11,
+            );
+            let hashes = indexes
+                .iter()
+                .map(|index| (*index, leaves[*index as usize]));
+            assert_eq!(split_multiproof(hashes.collect(), 11, &nodes), paths);
+        }
     }
 
     #[test]

@@ -293,6 +293,11 @@ impl Consensus {
         );
     }
 
+    /// Returns whether a poll at `now` cuts the waiting requests into a batch, if the lane has room.
+    pub fn is_batch_due(&self, now: Now) -> bool {
+        now.monotonic_ms >= self.own_lane.get_deadline_ms()
+    }
+
     /// Returns the bytes of requests that the own lane can admit now.
     pub fn compute_admission_budget(&self, now: Now) -> usize {
         let own = (self.context.own_member).filter(|_| self.is_voting() && !self.is_lagging);

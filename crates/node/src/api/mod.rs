@@ -1,6 +1,7 @@
 //! The public HTTP API of an operator (`docs/http-api.md`).
 
 mod answer_signing;
+mod block_proofs;
 mod documents;
 mod errors;
 mod holdings;
@@ -35,14 +36,21 @@ use crate::{
     config::Config,
     driver::CoreHandle,
     history_service::HistoryService,
-    http::{OPENAPI, apply_read_budget, build_proof_routes, finish_router},
+    http::{
+        OPENAPI, apply_read_budget, build_block_proof_routes, build_proof_routes, finish_router,
+    },
 };
 
 fn build_routes() -> Router<Api> {
     build_proof_routes()
+        .merge(build_block_proof_routes())
         .merge(queries::build_query_routes())
         .route("/v1/requests", post(requests::submit_request))
         .route("/v1/requests/batch", post(requests::submit_batch))
+        .route(
+            "/v1/requests/block-proof",
+            post(requests::submit_proved_batch),
+        )
         .route("/v1/requests/{id}", get(requests::get_request))
         .route("/v1/receipts", post(reads::get_receipts))
         .route("/v1/receipts/ages", post(version_ages::get_version_ages))

@@ -215,15 +215,11 @@ fn prove_receipts(
 
 /// Applies `RecentWrites::claim_proof` to the first receipt of `subject`.
 async fn claim_writer_proof(api: &Api, subject: &ProofSubject) -> bool {
-    let id = match subject {
-        ProofSubject::Receipt(id) => *id,
-        ProofSubject::Receipts(ids) if !ids.is_empty() => ids[0],
-        _ => return false,
-    };
-    let state = api.clone();
-    let claim_proof = move || state.recent_writes.claim_proof(&state.core.frontend, id);
-    let record_stall = || api.core.frontend.record_stalled_read();
-    (api.reads.run_timed_read(claim_proof, record_stall).await).unwrap_or(false)
+    match subject {
+        ProofSubject::Receipt(id) => api.claim_writer_proof(*id).await,
+        ProofSubject::Receipts(ids) if !ids.is_empty() => api.claim_writer_proof(ids[0]).await,
+        _ => false,
+    }
 }
 
 pub fn find_issued_receipts(

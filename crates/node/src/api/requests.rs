@@ -10,23 +10,24 @@ use axum::{
 };
 use futures_util::FutureExt;
 use tokio::time::Instant;
-use vidalia_replica::{AcknowledgmentLookup, Input, Refusal};
+use vidalia_replica::{AcknowledgmentLookup, BlockSelector, Input, Refusal};
 use vidalia_types::{
     Height, RawRequest, RequestId,
     api::{
         BatchRequest, BatchResponse, DEFAULT_SUBMIT_WAIT_MS, ErrorCode, ErrorResponse,
-        MAX_SUBMITTED_REQUESTS, RequestStatus, SubmitRequest, WaitQuery,
+        MAX_PROOF_RECEIPTS, MAX_SUBMITTED_REQUESTS, RequestStatus, SubmitRequest, WaitQuery,
     },
     split_payload,
 };
+use vidalia_verify::{ProvedBatchRequest, ProvedBatchResponse};
 
 use super::{
     old_acknowledgments::{find_result_height, wait_for_old_acknowledgment},
     state::{Api, MAX_RECORD_AGE_MS},
 };
 use crate::http::{
-    AddressBudget, ApiError, ApiResult, Body, Format, GZIP_ENCODING, NO_STORE, Path, Query,
-    Reservation, check_count, encode_gzip, is_gzip_accepted, limit_wait,
+    AddressBudget, ApiError, ApiResult, Body, Format, GZIP_ENCODING, NO_PROXY_BUFFERING, NO_STORE,
+    Path, Query, Reservation, check_count, encode_gzip, is_gzip_accepted, limit_wait,
 };
 
 /// The signatures of more requests than this are verified off the async threads.
@@ -35,10 +36,10 @@ const MAX_INLINE_REQUESTS: usize = 128;
 const MIN_COMPRESSED_RESULTS: usize = 4;
 /// An invalid signature is verified twice, and costs as much as this many small HTTP requests.
 const INVALID_SIGNATURE_COST: usize = 3;
+/// Longest time by which the signature of a later block delays acknowledgments that have a proof.
+const MAX_PROOF_DELAY: Duration = Duration::from_millis(200);
 /// Upper bound of the memory of one `RequestStatus`.
 const STATUS_BYTES: usize = 1_024;
-
-const NO_PROXY_BUFFERING: [(&str, &str); 1] = [("x-accel-buffering", "no")];
 
 pub async fn submit_request(
     State(api): State<Api>,
@@ -73,10 +74,7 @@ pub async fn submit_batch(
 ) -> ApiResult<Response> {
     let format = body.format;
     let (mut results, reservation) = admit_body(&api, &budget, body).await?;
-    let is_transient = |status: &_| matches!(status, RequestStatus::Refused { error } if error.code.is_transient());
-    if !results.is_empty() && results.iter().all(is_transient) {
-        return build_status_response(results.remove(0));
-    }
+    check_any_admitted(&results)?;
     let is_compressed = results.len() >= MIN_COMPRESSED_RESULTS && is_gzip_accepted(&headers);
     // The response head leaves at once: it tells the client that this operator is alive.
     let build_body = async move {
@@ -101,6 +99,57 @@ pub async fn submit_batch(
     let body = axum::body::Body::from_stream(build_body.into_stream());
     let encoding = is_compressed.then_some(GZIP_ENCODING);
     Ok((format.get_header(), encoding, NO_PROXY_BUFFERING, body).into_response())
+}
+
+/// Like `submit_batch`, with a block proof in the response.
+pub async fn submit_proved_batch(
+    State(api): State<Api>,
+    Extension(budget): Extension<Arc<AddressBudget>>,
+    Query(query): Query<WaitQuery>,
+    mut body: Body,
+) -> ApiResult<Response> {
+    let (format, ProvedBatchRequest { requests, receipts }) = (body.format, body.parse_value()?);
+    check_count("requests", requests.len(), MAX_SUBMITTED_REQUESTS)?;
+    check_count("receipts", receipts.len(), MAX_PROOF_RECEIPTS)?;
+    body.reservation.add_bytes(requests.len() * STATUS_BYTES)?;
+    let requests = Vec::from_iter(requests.iter().map(|request| &request.0[..]));
+    let mut results = admit_requests(&api, &budget, &requests).await?;
+    check_any_admitted(&results)?;
+    let ids = results.iter().map(|status| match status {
+        RequestStatus::Pending { request_id } => Some(*request_id),
+        RequestStatus::Acknowledged { .. } | RequestStatus::Refused { .. } => None,
+    });
+    // The requests are admitted, so a read that is refused or has to queue only omits the proof.
+    let read = (ids.collect::<Option<_>>()).and_then(|ids| {
+        let read = api.admit_block_read(receipts, BlockSelector::Results(ids));
+        read.now_or_never()?.ok()
+    });
+    let reservation = body.reservation;
+    let build_body = async move {
+        let deadline = Instant::now() + get_submit_wait(query);
+        wait_for_acknowledgments(&api, &mut results, get_submit_wait(query)).await;
+        let deadline = deadline.min(Instant::now() + MAX_PROOF_DELAY);
+        let proof = match read {
+            Some(read) => api.wait_for_block_proof(read, deadline).await.ok(),
+            None => None,
+        };
+        let bytes = format.encode_value(&ProvedBatchResponse { results, proof });
+        drop(reservation);
+        Ok::<_, Infallible>(bytes)
+    };
+    let body = axum::body::Body::from_stream(build_body.into_stream());
+    Ok((format.get_header(), NO_PROXY_BUFFERING, body).into_response())
+}
+
+/// Returns the first refusal if all of `statuses` are transient ones.
+fn check_any_admitted(statuses: &[RequestStatus]) -> ApiResult<()> {
+    let is_transient = |status: &_| matches!(status, RequestStatus::Refused { error } if error.code.is_transient());
+    match statuses.first() {
+        Some(RequestStatus::Refused { error }) if statuses.iter().all(is_transient) => {
+            Err(ApiError(error.clone()))
+        }
+        _ => Ok(()),
+    }
 }
 
 pub async fn get_request(

@@ -6,7 +6,7 @@ use tokio::time::{Instant, sleep};
 use vidalia_crypto::SigningKey;
 use vidalia_ledger::LedgerReader;
 use vidalia_replica::Capability;
-use vidalia_types::{Genesis, RegistryId, api::ErrorCode, limits::MAX_CLOCK_LEAD_MS};
+use vidalia_types::{Genesis, ReceiptId, RegistryId, api::ErrorCode, limits::MAX_CLOCK_LEAD_MS};
 
 use super::{
     errors::build_unready_error, holdings::HoldingsIndexer, read_pool::ReadPool,
@@ -92,6 +92,14 @@ impl ApiState {
             .frontend
             .get_ledger()
             .ok_or_else(build_unready_error)
+    }
+
+    /// Runs `RecentWrites::claim_proof` on a thread that may block.
+    pub(super) async fn claim_writer_proof(self: &Api, id: ReceiptId) -> bool {
+        let api = self.clone();
+        let claim_proof = move || api.recent_writes.claim_proof(&api.core.frontend, id);
+        let record_stall = || self.core.frontend.record_stalled_read();
+        (self.reads.run_timed_read(claim_proof, record_stall).await).unwrap_or(false)
     }
 
     /// Runs `read`, which may block, once the budget allows the cost of `proof_count` proofs.

@@ -1,4 +1,4 @@
-//! One task that watches all awaited requests, and wakes a handler only with its acknowledgment.
+//! One task that watches all awaited requests and block reads, and wakes a handler only with its answer.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -7,7 +7,7 @@ use tokio::{
     sync::oneshot,
     time::{Instant, timeout, timeout_at},
 };
-use vidalia_replica::{AcknowledgmentLookup, Frontend, Input};
+use vidalia_replica::{AcknowledgmentLookup, BlockRead, BlockReadProgress, Frontend, Input};
 use vidalia_types::{Acknowledgment, Height, RequestId};
 
 use crate::driver::CoreHandle;
@@ -18,8 +18,44 @@ const SIGNATURE_DELAY: Duration = Duration::from_millis(300);
 /// Execution sends no notification, so the task also looks for results at this interval.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(150);
 
+enum Waiter {
+    Request(RequestId, oneshot::Sender<Box<Acknowledgment>>),
+    Read(BlockRead, oneshot::Sender<()>),
+}
+
+impl Waiter {
+    /// Wakes the handler if its answer exists. Otherwise returns the waiter, unless the handler has
+    /// left, and the block whose signature it lacks.
+    fn try_wake(self, frontend: &Frontend) -> Option<(Self, Option<Height>)> {
+        match self {
+            Self::Request(_, sender) if sender.is_closed() => None,
+            Self::Read(_, sender) if sender.is_closed() => None,
+            Self::Request(id, sender) => match frontend.get_acknowledgment(&id) {
+                AcknowledgmentLookup::Ready(acknowledgment) => {
+                    sender.send(acknowledgment).ok();
+                    None
+                }
+                AcknowledgmentLookup::Unsigned(height) => {
+                    Some((Self::Request(id, sender), Some(height)))
+                }
+                AcknowledgmentLookup::Unknown => Some((Self::Request(id, sender), None)),
+            },
+            Self::Read(read, sender) => match read.get_progress() {
+                BlockReadProgress::Ready => {
+                    sender.send(()).ok();
+                    None
+                }
+                BlockReadProgress::Unsigned(height) => {
+                    Some((Self::Read(read, sender), Some(height)))
+                }
+                BlockReadProgress::Waiting => Some((Self::Read(read, sender), None)),
+            },
+        }
+    }
+}
+
 /// Each HTTP connection has at most one waiter that is not closed.
-type WaiterList = Vec<(RequestId, oneshot::Sender<Box<Acknowledgment>>)>;
+type WaiterList = Vec<Waiter>;
 
 pub struct Waiters {
     frontend: Frontend,
@@ -52,16 +88,25 @@ impl Waiters {
             return acknowledgment;
         }
         let (sender, receiver) = oneshot::channel();
-        self.added.lock().push((id, sender));
+        self.added.lock().push(Waiter::Request(id, sender));
         // The task may have handled the block's signature between the first lookup and the push.
         match find_acknowledgment() {
             None => timeout_at(deadline, receiver).await.ok()?.ok(),
             acknowledgment => acknowledgment,
         }
     }
+
+    /// Returns once `read` is ready, at the latest at `deadline`.
+    pub async fn wait_for_block_read(&self, read: &BlockRead, deadline: Instant) {
+        let (sender, receiver) = oneshot::channel();
+        self.added.lock().push(Waiter::Read(read.clone(), sender));
+        if read.get_progress() != BlockReadProgress::Ready {
+            timeout_at(deadline, receiver).await.ok();
+        }
+    }
 }
 
-/// Sends each waiter its acknowledgment, and asks for each late block once per `SIGNATURE_DELAY`.
+/// Sends each waiter its answer, and asks for each late block once per `SIGNATURE_DELAY`.
 async fn dispatch_acknowledgments(core: CoreHandle, added: Arc<Mutex<WaiterList>>) {
     let mut notifications = core.notifications.subscribe();
     let (mut waiters, mut request_times) = (WaiterList::new(), BTreeMap::<Height, Instant>::new());
@@ -71,16 +116,14 @@ async fn dispatch_acknowledgments(core: CoreHandle, added: Arc<Mutex<WaiterList>
             .ok();
         waiters.append(&mut added.lock());
         let (now, previous_times) = (Instant::now(), std::mem::take(&mut request_times));
-        for (id, sender) in std::mem::take(&mut waiters) {
-            match core.frontend.get_acknowledgment(&id) {
-                _ if sender.is_closed() => {}
-                AcknowledgmentLookup::Ready(acknowledgment) => drop(sender.send(acknowledgment)),
-                AcknowledgmentLookup::Unsigned(height) => {
-                    let due = previous_times.get(&height).copied();
-                    request_times.insert(height, due.unwrap_or(now + SIGNATURE_DELAY));
-                    waiters.push((id, sender));
-                }
-                AcknowledgmentLookup::Unknown => waiters.push((id, sender)),
+        for waiter in std::mem::take(&mut waiters) {
+            let Some((waiter, unsigned_height)) = waiter.try_wake(&core.frontend) else {
+                continue;
+            };
+            waiters.push(waiter);
+            if let Some(height) = unsigned_height {
+                let due = previous_times.get(&height).copied();
+                request_times.insert(height, due.unwrap_or(now + SIGNATURE_DELAY));
             }
         }
         for (height, due) in request_times.iter_mut().filter(|(_, due)| **due <= now) {

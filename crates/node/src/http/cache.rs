@@ -1,4 +1,4 @@
-//! `Cache-Control` headers.
+//! Headers for caches and proxies.
 
 use axum::http::{HeaderName, HeaderValue, header};
 
@@ -9,6 +9,9 @@ pub const CACHE_FOREVER: CacheHeader = build_cache_header("public, max-age=31536
 pub const CACHE_BRIEFLY: CacheHeader = build_cache_header("public, max-age=1");
 
 pub const NO_STORE: CacheHeader = build_cache_header("no-store");
+
+/// For a response whose head is sent before its body exists.
+pub const NO_PROXY_BUFFERING: [(&str, &str); 1] = [("x-accel-buffering", "no")];
 
 /// A `Cache-Control` header, as a part of a response.
 pub type CacheHeader = [(HeaderName, HeaderValue); 1];

@@ -105,6 +105,11 @@ pub struct Reservation {
 }
 
 impl Reservation {
+    /// Returns an empty reservation of the same budget.
+    pub fn create_sibling(&self) -> Self {
+        self.budget.create_reservation()
+    }
+
     pub fn add_bytes(&mut self, byte_count: usize) -> ApiResult<()> {
         self.byte_count += byte_count;
         let charged_count = byte_count.min(self.byte_count.saturating_sub(UNCHARGED_BYTES));

@@ -1,5 +1,6 @@
 //! HTTP infrastructure that an operator and a mirror share.
 
+mod block_proofs;
 mod cache;
 mod compression;
 mod description;
@@ -22,7 +23,8 @@ use axum::{
 use vidalia_types::api::ErrorCode;
 
 pub use self::{
-    cache::{CACHE_BRIEFLY, CACHE_FOREVER, CacheHeader, NO_STORE},
+    block_proofs::{BlockProofSource, build_block_proof_routes},
+    cache::{CACHE_BRIEFLY, CACHE_FOREVER, CacheHeader, NO_PROXY_BUFFERING, NO_STORE},
     compression::*,
     description::OPENAPI,
     error::*,

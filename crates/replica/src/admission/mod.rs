@@ -13,14 +13,15 @@ use std::sync::{
 
 use borsh::BorshDeserialize;
 use parking_lot::Mutex;
-use vidalia_crypto::{SignatureBatch, verify_signature};
+use vidalia_crypto::{SignatureBatch, SigningKey, sign_request, verify_signature};
 use vidalia_governance::Governance;
 use vidalia_ledger::LedgerReader;
 use vidalia_types::{
-    Now, OperatorId, Outcome, ParsedBatch, PublicKey, REQUEST_NAMESPACE, RawRequest, RegistryId,
-    RequestBody, RequestId, Signature, Signer, decode, hash_value,
+    Nonce, Now, OperatorId, Outcome, ParsedBatch, PublicKey, REQUEST_NAMESPACE, RawRequest,
+    RegistryId, RequestBody, RequestId, Signature, Signer, decode, hash_value,
     limits::{FORMAT_VERSION, MAX_EXPIRY_MS},
 };
+use vidalia_verify::build_nonce_body;
 
 use self::quotas::{LaneCapacity, Quotas, Sender};
 use crate::{Capability, Restriction, ServingState};
@@ -51,6 +52,8 @@ impl Drop for Submission {
 pub(crate) struct Admission {
     registry_id: RegistryId,
     secret_seed: [u8; 32],
+    /// Signs the requests that order readers' nonces. It has no authority.
+    nonce_key: SigningKey,
     seed_counter: AtomicU64,
     /// Bytes that the lane can take, as of the core's last poll.
     budget_bytes: AtomicUsize,
@@ -142,6 +145,7 @@ impl Admission {
         Self {
             registry_id,
             secret_seed,
+            nonce_key: SigningKey::from_seed(&hash_value("vidalia/nonce-key/v1", &secret_seed).0),
             seed_counter: 0.into(),
             budget_bytes: 0.into(),
             reserved_bytes: 0.into(),
@@ -162,6 +166,19 @@ impl Admission {
         self.budget_bytes.store(budget_bytes, Relaxed);
         self.backlog_bytes.store(backlog_bytes, Relaxed);
         self.lane_bytes_per_second.store(bytes_per_second, Relaxed);
+    }
+
+    /// Returns the id, the key and the encoding of the request that orders `root` in a block after one
+    /// with `timestamp_ms`. Its expiry is the latest that each such block allows, so it needs no clock,
+    /// and is the first to leave the expiries that a restart excludes.
+    pub fn sign_nonce_request(
+        &self,
+        root: Nonce,
+        timestamp_ms: u64,
+    ) -> (RequestId, PublicKey, Vec<u8>) {
+        let body = build_nonce_body(root, timestamp_ms + MAX_EXPIRY_MS);
+        let (id, request) = sign_request(&self.registry_id, &self.nonce_key, &body);
+        (id, self.nonce_key.get_public_key(), request)
     }
 
     fn get_capacity(&self) -> LaneCapacity {
@@ -186,6 +203,7 @@ impl Admission {
         has_committed: impl Fn(&RequestId) -> bool,
     ) {
         let (mut results, mut committed) = (Vec::new(), Vec::new());
+        let nonce_key = self.nonce_key.get_public_key();
         for batch in batches {
             let batch_outcomes = outcomes.split_off(..batch.get_request_count());
             let batch_outcomes = batch_outcomes.expect("each request has an entry");
@@ -199,7 +217,8 @@ impl Admission {
                 if let (Signer::Account(account), Some(Outcome::Committed)) = (signer, outcome) {
                     committed.push((account, byte_count));
                 }
-                if is_own {
+                // Execution rejects each nonce request, and their rate has its own bound.
+                if is_own && request.get_public_key() != nonce_key {
                     let has_succeeded = outcome.map_or_else(
                         || has_committed(id),
                         |outcome| outcome == Outcome::Committed,

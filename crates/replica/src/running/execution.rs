@@ -116,6 +116,7 @@ impl Running {
                 }
                 Event::UnlinkedBlock(height) => return self.handle_unlinked_block(host, height),
                 Event::UncertifiedLastBlock(height) => host.guard.record_uncertified_block(height),
+                Event::ReadsPinned => host.actions.push(crate::Action::Notify),
                 Event::ReplayEnded => {
                     self.replayed_height = self.summary.height;
                     self.read_recent_signatures(host)

@@ -138,6 +138,7 @@ impl Running {
                 host.frontend.get_log(),
                 host.local.registry_id,
                 (host.frontend.admission.clone(), host.local.id),
+                host.frontend.block_reads.clone(),
             ),
             witness_requests: None,
             signer,
@@ -362,6 +363,7 @@ impl Running {
         }
         self.poll_ceremony(host, now);
         self.poll_versions(host, now);
+        self.order_nonces(host, now);
         self.poll_consensus(host, now);
         if let Some(consensus) = &self.consensus {
             host.newcomer_fence = consensus.get_newcomer_fence();
@@ -384,6 +386,19 @@ impl Running {
             consensus.get_lane_bytes_per_second(),
         );
         Some(consensus.get_deadline_ms(now))
+    }
+
+    /// Adds the root of the readers' nonces to the batch that this poll cuts.
+    fn order_nonces(&mut self, host: &Host, now: Now) {
+        let (frontend, timestamp_ms) = (&host.frontend, self.summary.timestamp_ms);
+        let sign_root = |root| frontend.admission.sign_nonce_request(root, timestamp_ms);
+        if let Some(consensus) = &mut self.consensus
+            && consensus.is_batch_due(now)
+            && let Some(request) =
+                (frontend.block_reads).take_nonce_request(now.monotonic_ms, sign_root)
+        {
+            consensus.submit_request(&request);
+        }
     }
 
     fn poll_consensus(&mut self, host: &mut Host, now: Now) {

@@ -1,5 +1,7 @@
 //! `mirror`: a cache of verified checkpoints and proofs, which takes read load off the operators.
 
+mod block_proofs;
+
 use std::{net::SocketAddr, ops::Range, sync::Arc, time::Duration};
 
 use axum::{
@@ -20,7 +22,8 @@ use vidalia_node::{
     config::ApiConfig,
     http::{
         ApiError, ApiResult, CheckpointFeed, FairSemaphore, Format, NO_STORE, ProofSource,
-        ProofSubject, build_proof_routes, encode_json, finish_router, serve_http,
+        ProofSubject, build_block_proof_routes, build_proof_routes, encode_json, finish_router,
+        serve_http,
     },
     listener::bind_listener,
     mirror_metrics::{MirrorCounters, spawn_metrics_server},
@@ -33,6 +36,7 @@ use vidalia_types::{
     limits::MAX_BACKLOG_PERIODS,
 };
 
+use self::block_proofs::BlockMirror;
 use super::registry::RegistryArguments;
 
 /// About 2 days of checkpoints, in 15 MB.
@@ -42,7 +46,9 @@ const TYPICAL_PROOF_BYTES: u64 = 5_000;
 /// Reads from the operators in progress; a further cache miss of that kind waits.
 const MAX_PROOF_READS: usize = 512;
 const MAX_CHECKPOINT_READS: usize = 16;
-/// One client address gets this fraction of either.
+/// The same for block proofs that share no call. Those with a nonce last as long as a write.
+const MAX_BLOCK_READS: usize = 2_048;
+/// One client address gets this fraction of each.
 const ADDRESS_SHARE_DIVISOR: usize = 4;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The first attempt to fill a gap is immediate. The delay then doubles, for 2 minutes in total.
@@ -325,7 +331,10 @@ pub fn run_mirror(arguments: MirrorArguments, output: Output) -> CommandResult {
                 "a mirror serves only checkpoints and proofs",
             )
         };
+        let permits = FairSemaphore::new(MAX_BLOCK_READS, MAX_BLOCK_READS / ADDRESS_SHARE_DIVISOR);
+        let blocks = BlockMirror::start(mirror.client.clone(), mirror.counters.clone(), permits);
         let router: Router = build_proof_routes()
+            .merge(build_block_proof_routes().with_state(blocks))
             .route("/v1/committee/proof", get(get_committee_proof))
             .route("/v1/{*path}", any(refuse_call))
             .with_state(mirror);

@@ -400,6 +400,7 @@ async fn match_openapi_schema_in_body_and_response_of_every_post_route() {
             _ if item["post"].is_null() => continue,
             "/v1/requests" => json!({"request": request}),
             "/v1/requests/batch" => json!({"requests": [request, "00"]}),
+            "/v1/requests/block-proof" => json!({"requests": [request], "receipts": [1, 2]}),
             "/v1/receipts" | "/v1/receipts/ages" => json!({"receipts": [1, 1u64 << 40]}),
             "/v1/sites/{id}/proofs" => json!({"first_serial": 0, "count": 2}),
             "/v1/governance/check" => json!({"change": "refresh", "expires_at_ms": 1}),

@@ -7,6 +7,7 @@ mod admission;
 mod archive;
 mod bad_input;
 mod block_proof_commands;
+mod block_proofs;
 mod bulk_writes;
 mod checkpoint_stream;
 mod consortium;

@@ -6,9 +6,9 @@ use vidalia_types::{
     Account, AccountId, AccountProof, Checkpoint, Height, Period, Receipt, ReceiptId, ReceiptProof,
     RequestId, Site, SiteId, SiteProof,
     api::{
-        BatchRequest, BatchResponse, BlockResponse, GovernanceQuery, InfoResponse, ProofQuery,
-        ProofsResponse, ReceiptsRequest, ReceiptsResponse, RequestStatus, StatusResponse,
-        SubmitRequest, WaitQuery,
+        BatchRequest, BatchResponse, BlockProofQuery, BlockResponse, GovernanceQuery, InfoResponse,
+        ProofQuery, ProofsResponse, ReceiptsRequest, ReceiptsResponse, RequestStatus,
+        StatusResponse, SubmitRequest, WaitQuery,
     },
     queries::{
         ChangeFilter, CursorPeriodQuery, DatedPage, DigestQuery, HeightRange, PageQuery,
@@ -17,7 +17,10 @@ use vidalia_types::{
     signed_answer::AgesResponse,
     signed_history::{CommitteeProof, SignedHistory},
 };
-use vidalia_verify::{BatchProof, PortfolioListing, RequestProof, TitleProof};
+use vidalia_verify::{
+    BatchProof, BlockProof, PortfolioListing, ProvedBatchRequest, ProvedBatchResponse,
+    RequestProof, TitleProof,
+};
 
 use super::document::Document;
 
@@ -28,6 +31,7 @@ pub fn build_description() -> Value {
     add_write_routes(&mut document);
     add_checkpoint_routes(&mut document);
     add_state_proof_routes(&mut document);
+    add_block_proof_routes(&mut document);
     add_record_routes(&mut document);
     add_listing_routes(&mut document);
     add_history_routes(&mut document);
@@ -112,6 +116,35 @@ fn add_state_proof_routes(document: &mut Document) {
         .with_binary_format();
     document.add_route("get", "/v1/accounts/{id}/portfolio", "listPortfolio").with_summary("The proved counts of an account at the end of the previous period, and the unproved ids of those receipts").with_path::<AccountId>().with_query::<ProofQuery>().with_response::<PortfolioListing>(200, "With batch proofs of the ids, a portfolio proof");
     document.add_route("get", "/v1/committee/proof", "getCommitteeProof").with_summary("A proof of the first governance leaf, which has the members, under the latest checkpoint").with_response::<CommitteeProof>(200, "A proof");
+}
+
+fn add_block_proof_routes(document: &mut Document) {
+    document
+        .add_route(
+            "get",
+            "/v1/receipts/{id}/block-proof",
+            "getReceiptBlockProof",
+        )
+        .with_summary("A proof of a receipt, its terms and its site under the signature of a block")
+        .with_path::<ReceiptId>()
+        .with_query::<BlockProofQuery>()
+        .with_response::<BlockProof>(200, "A proof file");
+    document
+        .add_route("post", "/v1/proofs/block", "getBlockProof")
+        .with_summary("One block proof of those of up to 256 receipts that exist")
+        .with_description("With a nonce, the response head precedes the proof.")
+        .with_query::<BlockProofQuery>()
+        .with_body::<ReceiptsRequest>()
+        .with_response::<Option<BlockProof>>(200, "A proof file; null if a nonce got no block")
+        .with_binary_format();
+    document
+        .add_route("post", "/v1/requests/block-proof", "submitProvedBatch")
+        .with_summary("Submit signed requests, and prove up to 256 receipts in their last block")
+        .with_description("The response head follows admission, so a proxy must not buffer it.")
+        .with_query::<WaitQuery>()
+        .with_body::<ProvedBatchRequest>()
+        .with_response::<ProvedBatchResponse>(200, "One entry for each request, and the proof")
+        .with_binary_format();
 }
 
 fn add_record_routes(document: &mut Document) {

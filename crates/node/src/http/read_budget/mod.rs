@@ -51,11 +51,19 @@ const DISPATCH_INTERVAL: Duration = Duration::from_millis(10);
 const DISPATCHES_PER_CLEANUP: usize = 25;
 /// Admission limits these calls. A transient refusal must not wait, because its client then asks
 /// another operator.
-const SUBMISSION_ROUTES: [&str; 2] = ["/v1/requests", "/v1/requests/batch"];
+const SUBMISSION_ROUTES: [&str; 3] = [
+    "/v1/requests",
+    "/v1/requests/batch",
+    "/v1/requests/block-proof",
+];
 
 tokio::task_local! {
     static CURRENT_CALL: Arc<Call>;
 }
+
+/// Marks a response whose one body follows its head, and is paid for with its call.
+#[derive(Clone, Copy)]
+pub struct DeferredBody;
 
 struct ReadBudget {
     state: Mutex<(ReadRate, FairQueue)>,
@@ -176,6 +184,14 @@ pub fn reserve_call_memory(byte_count: usize) -> ApiResult<()> {
     CURRENT_CALL.try_with(add_bytes).unwrap_or(Ok(()))
 }
 
+/// Like [`reserve_call_memory`], for bytes that the response body holds after the call has ended.
+pub fn create_call_reservation(byte_count: usize) -> ApiResult<Option<Reservation>> {
+    let create = |call: &Arc<Call>| call.memory.lock().as_ref().map(Reservation::create_sibling);
+    let mut reservation = CURRENT_CALL.try_with(create).ok().flatten();
+    (reservation.iter_mut()).try_for_each(|reservation| reservation.add_bytes(byte_count))?;
+    Ok(reservation)
+}
+
 /// Puts every route of `router` under one budget for `cpu_count` cores. Spawns a task.
 pub fn apply_read_budget(router: Router, cpu_count: usize) -> Router {
     apply_read_rate(router, ReadRate::new(cpu_count, Box::new(read_cpu_times)))
@@ -215,7 +231,8 @@ async fn run_call(State(budget): State<Arc<ReadBudget>>, request: Request, next:
         return response;
     }
     CURRENT_CALL.scope(call.clone(), charge_call()).await;
-    if response.body().size_hint().exact().is_some() {
+    let is_deferred = response.extensions().get::<DeferredBody>().is_some();
+    if is_deferred || response.body().size_hint().exact().is_some() {
         return response;
     }
     // Each event of a stream costs as much as a call.
