@@ -154,7 +154,7 @@ fn write_snapshot(
         terms_store,
     };
     let ledger = Ledger::from_parts(context, parts, Default::default());
-    SnapshotWriter::new(ledger.shared.clone(), ledger.create_view().into(), None)
+    SnapshotWriter::new(ledger.shared.clone(), ledger.create_view().into(), None, 0)?
         .write_all_steps()
         .map(drop)
 }

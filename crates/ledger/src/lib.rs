@@ -10,6 +10,7 @@
 )]
 
 mod block_proofs;
+mod changes;
 mod counts;
 mod error;
 mod execution;
@@ -17,6 +18,7 @@ mod genesis;
 mod keys;
 mod ledger;
 mod operations;
+mod packing;
 mod queries;
 mod quota_sums;
 mod quotas;

@@ -201,19 +201,27 @@ impl LedgerReader {
     }
 
     /// Returns the writer of the snapshot of `checkpoint`, which must have a snapshot due or be one
-    /// of the three newest. It does no I/O. At most one writer may be in use.
-    pub fn start_snapshot(&self, checkpoint: &Checkpoint) -> LedgerResult<SnapshotWriter> {
+    /// of the three newest. It changes no file. At most one writer may be in use.
+    ///
+    /// The writer appends the changes to the older snapshot's file, unless that would then exceed
+    /// `max_length_percent` of the length of a new file.
+    pub fn start_snapshot(
+        &self,
+        checkpoint: &Checkpoint,
+        max_length_percent: u64,
+    ) -> LedgerResult<SnapshotWriter> {
         let view = self.shared.views.lock().claim_snapshot(checkpoint)?;
-        Ok(SnapshotWriter::new(
+        SnapshotWriter::new(
             self.shared.clone(),
             view,
             Some(*checkpoint),
-        ))
+            max_length_percent,
+        )
     }
 
-    /// Runs all steps of `start_snapshot` without a pause.
+    /// Runs all steps of `start_snapshot` without a pause, for a file of up to twice the length.
     pub fn write_snapshot(&self, checkpoint: &Checkpoint) -> LedgerResult<Height> {
-        self.start_snapshot(checkpoint)?.write_all_steps()
+        self.start_snapshot(checkpoint, 200)?.write_all_steps()
     }
 }
 

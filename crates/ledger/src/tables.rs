@@ -11,6 +11,7 @@ use vidalia_types::{
 };
 
 use crate::{
+    changes::ChangeLog,
     error::require,
     keys::check_account_keys,
     queries::{Holdings, RecentChanges, SiteIndex},
@@ -46,6 +47,7 @@ pub(crate) struct Tables {
     pub(crate) site_index: SiteIndex,
     pub(crate) holdings: Holdings,
     pub(crate) recent_changes: RecentChanges,
+    pub(crate) changes: ChangeLog,
 }
 
 impl Tables {
@@ -74,6 +76,7 @@ impl Tables {
             site_index: SiteIndex::default(),
             holdings: Holdings::default(),
             recent_changes: RecentChanges::default(),
+            changes: ChangeLog::default(),
         }
     }
 
@@ -169,6 +172,7 @@ impl Tables {
     /// Call it before the `commit` of `block`.
     pub(crate) fn record_changes(&mut self, block: &vidalia_types::Block) {
         self.recent_changes.record_block(block, &self.receipts);
+        (self.changes).record_block(block.height, self.receipts.iterate_overwrites());
     }
 
     /// Updates all trees, and returns the terms that the caller must store.

@@ -134,6 +134,11 @@ impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
         (self.journal).retain(|(index, _)| (*index as usize) < self.committed_count);
     }
 
+    /// Iterates over the index of each overwrite since the last `commit` or `release_savepoints`.
+    pub fn iterate_overwrites(&self) -> impl Iterator<Item = u32> {
+        self.journal.iter().map(|(index, _)| *index)
+    }
+
     /// Iterates in ascending order over the indexes that changed since the last commit, each with
     /// its committed record; `None` for an appended one.
     pub fn iterate_changes(&self) -> impl Iterator<Item = (usize, Option<&R>)> {
@@ -230,6 +235,19 @@ impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
     /// Returns the records in `range` as they were in `view`, which contains `range`.
     pub fn copy_records(&self, view: &TreeView, range: Range<usize>) -> Vec<R> {
         self.restore_records(view, range, |_| {})
+    }
+
+    /// Returns the records at the ascending `indexes` as they were in `view`, which contains them.
+    pub fn gather_records(&self, view: &TreeView, indexes: &[usize]) -> Vec<R> {
+        let mut records = Vec::from_iter(indexes.iter().map(|index| self.records[*index]));
+        if let (Some(first), Some(last)) = (indexes.first(), indexes.last()) {
+            self.visit_changes(view, *first..last + 1, |index, previous| {
+                if let Ok(position) = indexes.binary_search(&index) {
+                    records[position] = previous;
+                }
+            });
+        }
+        records
     }
 
     /// Calls `visit` with the index and the previous value of each change in `range` since `view`.

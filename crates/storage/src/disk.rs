@@ -263,6 +263,10 @@ impl File for DiskFile {
         }
     }
 
+    fn has_other_links(&self) -> bool {
+        self.file.metadata().is_ok_and(|data| data.nlink() > 1)
+    }
+
     fn get_name(&self) -> &str {
         &self.name
     }

@@ -77,6 +77,11 @@ pub trait File: Send + Sync {
     /// Advises the operating system that the synced content will not be read soon.
     fn evict_cached_pages(&self) {}
 
+    /// Returns whether `open_writable_file` would copy the file.
+    fn has_other_links(&self) -> bool {
+        false
+    }
+
     /// Returns the name under which the file was opened, for error messages.
     fn get_name(&self) -> &str;
 

@@ -6,7 +6,7 @@ use vidalia_types::Height;
 use crate::{LedgerContext, LedgerResult};
 
 const PREFIX: &str = "snapshot-";
-/// Suffix of a complete, immutable snapshot, which directories may share by hard links.
+/// Suffix of a complete snapshot, which directories may share by hard links.
 pub const SNAPSHOT_SUFFIX: &str = ".complete";
 /// Suffix of a snapshot that does not load any more, but whose chunks may be reused.
 pub(super) const DISCARDED_SUFFIX: &str = ".discarded";

@@ -1,6 +1,7 @@
-//! The snapshot file: a header, the manifest's frame, and one frame for each chunk in any order.
+//! A snapshot file. An assembled one has a header, the manifest's frame, and one frame for each
+//! chunk in any order. A written one has the format of `indexed`.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_governance::Governance;
@@ -9,9 +10,15 @@ use vidalia_storage::{
     strip_checksum,
 };
 use vidalia_types::{Genesis, decode, encode};
+use zerocopy::{FromZeros, IntoBytes};
 
-use super::{ChunkId, Manifest, Section, decode_governance};
-use crate::{LedgerError, LedgerResult};
+use super::{
+    ChunkId, Manifest, Section, decode_governance,
+    indexed::{ChunkIndex, INDEXED_FORMAT, Trailer},
+    payload::{Payload, PayloadHeader},
+    pieces::{Encoding, Piece, read_receipts},
+};
+use crate::{LedgerError, LedgerResult, records::ReceiptRecord};
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"VDLASNAP",
@@ -27,41 +34,6 @@ const CHUNK_ID_BYTES: usize = 45;
 const PAYLOAD_HEADER_BYTES: usize = 8;
 /// A writer syncs after this many bytes, so that other files' syncs never wait for gigabytes.
 const SYNC_INTERVAL_BYTES: u64 = 32 << 20;
-
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct PayloadHeader {
-    length: u32,
-    checksum: u32,
-}
-
-/// The position of a frame's payload.
-#[derive(Clone, Copy)]
-struct Payload {
-    offset: u64,
-    header: PayloadHeader,
-}
-
-impl Payload {
-    fn get_end_offset(&self) -> u64 {
-        self.offset + u64::from(self.header.length)
-    }
-
-    fn read_into(&self, file: &dyn File, buffer: &mut [u8]) -> StorageResult<()> {
-        file.read_at(self.offset, buffer)?;
-        if buffer.len() != self.header.length as usize
-            || crc32fast::hash(buffer) != self.header.checksum
-        {
-            let reason = format_args!("the payload at offset {} fails its checksum", self.offset);
-            return Err(StorageError::from_corruption(file.get_name(), reason));
-        }
-        Ok(())
-    }
-
-    fn read_bytes(&self, file: &dyn File) -> StorageResult<Vec<u8>> {
-        let mut bytes = vec![0; self.header.length as usize];
-        self.read_into(file, &mut bytes).map(|()| bytes)
-    }
-}
 
 /// Reads the header of the frame at `offset`, whose key has `key_bytes`. Returns `None` unless the
 /// header is intact and the frame ends within `file_length`.
@@ -98,77 +70,138 @@ fn find_manifest(file: &dyn File) -> StorageResult<Payload> {
         .ok_or_else(|| StorageError::from_corruption(file.get_name(), "invalid manifest frame"))
 }
 
+/// Returns `None` unless `file` has the indexed format.
+fn find_trailer(file: &dyn File, file_length: u64) -> StorageResult<Option<Trailer>> {
+    (file.read_bytes(0, HEADER_BYTES)? == INDEXED_FORMAT.encode_header())
+        .then(|| Trailer::read(file, file_length))
+        .transpose()
+}
+
 pub(super) fn read_manifest(file: &dyn File) -> StorageResult<Manifest> {
-    decode(&find_manifest(file)?.read_bytes(file)?)
-        .map_err(|error| StorageError::from_corruption(file.get_name(), error))
+    match find_trailer(file, file.get_length()?)? {
+        Some(trailer) => trailer.read_manifest(file),
+        None => find_manifest(file)?.read_value(file),
+    }
+}
+
+fn list_plain_piece(payload: Payload) -> Vec<Piece> {
+    let encoding = Encoding::Plain;
+    vec![Piece { encoding, payload }]
 }
 
 /// A snapshot file and the positions of its chunks.
 pub(super) struct SnapshotFile {
     file: Arc<dyn File>,
-    chunks: BTreeMap<ChunkId, Payload>,
+    chunks: ChunkIndex,
+    /// Present if the file was opened in the indexed format.
+    pub(super) trailer: Option<Trailer>,
     end_offset: u64,
     synced_offset: u64,
 }
 
 impl SnapshotFile {
-    /// Indexes the frames of `file` up to the first one with a damaged header.
+    /// Reads the index of `file`, or its frames up to the first one with a damaged header.
     pub(super) fn open(file: Arc<dyn File>) -> StorageResult<Self> {
         let file_length = file.get_length()?;
+        if let Some(trailer) = find_trailer(&*file, file_length)? {
+            let mut chunks: ChunkIndex = trailer.index.read_value(&*file)?;
+            chunks.retain(|_, pieces| !pieces.is_empty());
+            return Ok(Self {
+                chunks,
+                trailer: Some(trailer),
+                ..Self::new(file, file_length)
+            });
+        }
         let mut end_offset = find_manifest(&*file)?.get_end_offset();
-        let mut chunks = BTreeMap::new();
+        let mut chunks = ChunkIndex::new();
         while let Some((id, payload)) = read_frame(&*file, file_length, end_offset, CHUNK_ID_BYTES)?
         {
-            chunks.insert(id, payload);
+            chunks.insert(id, list_plain_piece(payload));
             end_offset = payload.get_end_offset();
         }
         Ok(Self {
-            file,
             chunks,
-            end_offset,
-            synced_offset: end_offset,
+            ..Self::new(file, end_offset)
         })
+    }
+
+    /// Returns a snapshot without chunks that continues after the `length` bytes of `file`.
+    pub(super) fn new(file: Arc<dyn File>, length: u64) -> Self {
+        Self {
+            file,
+            chunks: ChunkIndex::new(),
+            trailer: None,
+            end_offset: length,
+            synced_offset: length,
+        }
     }
 
     /// Starts the snapshot of `manifest` in the empty `file`.
     pub(super) fn create(file: Arc<dyn File>, manifest: &Manifest) -> StorageResult<Self> {
         let format = manifest.counts.map_or(FORMAT, |_| COUNTS_FORMAT);
         file.append(&format.encode_header())?;
-        let mut snapshot = Self {
-            file,
-            chunks: BTreeMap::new(),
-            end_offset: HEADER_BYTES as u64,
-            synced_offset: 0,
-        };
+        let mut snapshot = Self::new(file, HEADER_BYTES as u64);
         snapshot.append_frame(&(), &encode(manifest))?;
         Ok(snapshot)
     }
 
     fn append_frame(&mut self, key: &impl BorshSerialize, bytes: &[u8]) -> StorageResult<Payload> {
-        let header = PayloadHeader {
-            length: bytes.len() as u32,
-            checksum: crc32fast::hash(bytes),
-        };
+        let header = PayloadHeader::from_bytes(bytes);
         let mut frame_header = encode(&(key, header));
         append_checksum(&mut frame_header, 0);
-        self.file.append_parts(&[&frame_header, bytes])?;
-        let payload = Payload {
-            offset: self.end_offset + frame_header.len() as u64,
-            header,
-        };
+        self.append_parts(&frame_header, header, bytes)
+    }
+
+    fn append_parts(
+        &mut self,
+        prefix: &[u8],
+        header: PayloadHeader,
+        bytes: &[u8],
+    ) -> StorageResult<Payload> {
+        self.file.append_parts(&[prefix, bytes])?;
+        let offset = self.end_offset + prefix.len() as u64;
+        let payload = Payload { offset, header };
         self.end_offset = payload.get_end_offset();
         Ok(payload)
     }
 
+    /// Appends `bytes` to a file of the indexed format.
+    pub(super) fn append_payload(&mut self, bytes: &[u8]) -> StorageResult<Payload> {
+        self.append_parts(&[], PayloadHeader::from_bytes(bytes), bytes)
+    }
+
+    pub(super) fn set_pieces(&mut self, id: ChunkId, pieces: Vec<Piece>) {
+        self.chunks.insert(id, pieces);
+    }
+
+    /// Completes a file of the indexed format, which may have the `terms_roots` of `manifest`.
+    pub(super) fn append_trailer(
+        &mut self,
+        mut manifest: Manifest,
+        terms_roots: Option<Payload>,
+    ) -> StorageResult<()> {
+        let roots = std::mem::take(&mut manifest.terms_roots);
+        let trailer = Trailer {
+            terms_roots: terms_roots.map_or_else(|| self.append_payload(&encode(&roots)), Ok)?,
+            manifest: self.append_payload(&encode(&manifest))?,
+            index: self.append_payload(&encode(&self.chunks))?,
+        };
+        self.append_payload(&trailer.encode_bytes()).map(drop)
+    }
+
     pub(super) fn append_chunk(&mut self, id: &ChunkId, bytes: &[u8]) -> StorageResult<()> {
         let payload = self.append_frame(id, bytes)?;
-        self.chunks.insert(*id, payload);
+        self.set_pieces(*id, list_plain_piece(payload));
         Ok(())
+    }
+
+    pub(super) fn get_unsynced_bytes(&self) -> u64 {
+        self.end_offset - self.synced_offset
     }
 
     /// Returns the file, once for every `SYNC_INTERVAL_BYTES`, for the caller to sync.
     pub(super) fn take_due_sync(&mut self) -> Option<Arc<dyn File>> {
-        (self.end_offset - self.synced_offset >= SYNC_INTERVAL_BYTES).then(|| {
+        (self.get_unsynced_bytes() >= SYNC_INTERVAL_BYTES).then(|| {
             self.synced_offset = self.end_offset;
             self.file.clone()
         })
@@ -188,7 +221,17 @@ impl SnapshotFile {
         self.file.evict_cached_pages();
     }
 
-    fn find_payload(&self, id: &ChunkId) -> StorageResult<&Payload> {
+    /// Returns the chunk that has the section and the index of `id`, whatever its content.
+    pub(super) fn find_position(&self, id: &ChunkId) -> Option<(&ChunkId, &[Piece])> {
+        let first = ChunkId {
+            item_count: 0,
+            ..*id
+        };
+        let (other, pieces) = self.chunks.range(first..).next()?;
+        ((other.section, other.index) == (id.section, id.index)).then_some((other, pieces))
+    }
+
+    fn find_pieces(&self, id: &ChunkId) -> StorageResult<&Vec<Piece>> {
         self.chunks.get(id).ok_or_else(|| {
             let reason = format_args!("chunk {} of section {:?} is missing", id.index, id.section);
             StorageError::from_corruption(self.file.get_name(), reason)
@@ -197,16 +240,31 @@ impl SnapshotFile {
 
     /// Returns chunk `id`. A missing chunk is a `Corrupt` error.
     pub(super) fn read_chunk(&self, id: &ChunkId) -> StorageResult<Vec<u8>> {
-        self.find_payload(id)?.read_bytes(&*self.file)
+        let first = self.find_pieces(id)?[0];
+        if first.encoding == Encoding::Plain {
+            return first.payload.read_bytes(&*self.file);
+        }
+        let mut records = vec![ReceiptRecord::new_zeroed(); id.item_count as usize];
+        self.read_receipts(id, &mut records)?;
+        Ok(records.as_bytes().to_vec())
+    }
+
+    /// Fills `records`, which has the length of the chunk of receipts `id`.
+    pub(super) fn read_receipts(
+        &self,
+        id: &ChunkId,
+        records: &mut [ReceiptRecord],
+    ) -> StorageResult<()> {
+        read_receipts(&*self.file, self.find_pieces(id)?, records)
     }
 
     pub(super) fn get_name_and_length(&self) -> (String, u64) {
         (self.file.get_name().to_owned(), self.end_offset)
     }
 
-    /// Like `read_chunk`, into a `buffer` of the chunk's length.
+    /// Like `read_chunk` for another section than the receipts, into a `buffer` of the chunk's length.
     pub(super) fn read_chunk_into(&self, id: &ChunkId, buffer: &mut [u8]) -> StorageResult<()> {
-        self.find_payload(id)?.read_into(&*self.file, buffer)
+        (self.find_pieces(id)?[0].payload).read_into(&*self.file, buffer)
     }
 
     /// Returns the concatenated items of the chunks of `section`, which `decode_items` decodes.

@@ -1,7 +1,7 @@
 //! Rebuilding a ledger from a snapshot and verifying it against the state root.
 
 use vidalia_merkle::{Frontier, Levels, Record, RecordTree, UndoValue, try_pipeline_tasks};
-use vidalia_storage::{LogReader, StorageError, TermsReader, TermsStore};
+use vidalia_storage::{LogReader, StorageError, StorageResult, TermsReader, TermsStore};
 use vidalia_types::{
     BlockDigest, BlockRecord, Genesis, Parameters, SealedPeriods, TreeHead, decode,
     limits::MAX_SITES,
@@ -9,7 +9,7 @@ use vidalia_types::{
 use zerocopy::{FromZeros, IntoBytes};
 
 use super::{
-    Manifest, SNAPSHOT_SUFFIX, Section,
+    ChunkId, Manifest, SNAPSHOT_SUFFIX, Section,
     chunk::{decode_hashes, decode_leaves},
     directory::{discard_snapshot, format_name, list_numbers},
     file::{SnapshotFile, read_manifest},
@@ -20,7 +20,7 @@ use crate::{
     Ledger, LedgerContext, LedgerError, LedgerResult,
     error::check_snapshot_part,
     ledger::Origin,
-    records::ResultRecord,
+    records::{AccountRecord, ResultRecord},
     state::{GovernanceTree, StateParts, SystemState},
     tables::{Tables, get_account_capacity, get_receipt_capacity},
     terms::{TERMS_GROUP_LEVEL, open_terms_tree},
@@ -100,6 +100,7 @@ impl<'a> Loader<'a> {
         let (manifest, summary) = (&self.manifest, &self.manifest.summary);
         let timestamp_ms = redo.map(|redo| redo.timestamp_ms);
         let mut parts = self.read_parts(first_terms_segment, timestamp_ms)?;
+        parts.tables.changes.add_base(summary);
         tracing::debug!(height = %summary.height, "read a snapshot");
         if let Some(redo) = redo {
             redo.apply_blocks(&mut parts)?;
@@ -200,8 +201,20 @@ impl<'a> Loader<'a> {
             self.context.genesis.clone(),
             open_terms_tree(terms_reader, terms_levels, summary.terms.size)?,
             sites,
-            self.load_records(Section::Accounts, &summary.accounts, account_capacity)?,
-            self.load_records(Section::Receipts, &summary.receipts, receipt_capacity)?,
+            self.load_records(
+                Section::Accounts,
+                &summary.accounts,
+                account_capacity,
+                |id, records: &mut [AccountRecord]| {
+                    self.file.read_chunk_into(id, records.as_mut_bytes())
+                },
+            )?,
+            self.load_records(
+                Section::Receipts,
+                &summary.receipts,
+                receipt_capacity,
+                |id, records| self.file.read_receipts(id, records),
+            )?,
         ))
     }
 
@@ -210,6 +223,7 @@ impl<'a> Loader<'a> {
         section: Section,
         head: &TreeHead,
         capacity: usize,
+        read_chunk: impl Fn(&ChunkId, &mut [R]) -> StorageResult<()> + Sync,
     ) -> LedgerResult<RecordTree<R, U>> {
         let chunks = self.manifest.list_section(section);
         RecordTree::fill_records(
@@ -220,9 +234,7 @@ impl<'a> Loader<'a> {
                 if (index + 1).is_multiple_of(EVICTION_INTERVAL_CHUNKS) {
                     self.file.evict_cached_pages();
                 }
-                Ok(self
-                    .file
-                    .read_chunk_into(&chunks[index], records.as_mut_bytes())?)
+                Ok(read_chunk(&chunks[index], records)?)
             },
         )
     }

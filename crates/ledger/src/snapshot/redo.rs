@@ -184,6 +184,7 @@ impl<'a> Redo<'a> {
             }
         }
         system.finish_block(&block, &digest.record, governance);
+        (tables.changes).record_block(block.height, tables.receipts.iterate_overwrites());
         state.terms_store.append(&tables.commit_without_records())?;
         state.window.restore_block(digest, results);
         Ok(())

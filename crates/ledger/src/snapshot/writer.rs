@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use vidalia_merkle::hash_groups;
-use vidalia_storage::{FileSystem, StorageResult, TEMPORARY_SUFFIX};
+use vidalia_storage::{FileSystem, StorageResult, TEMPORARY_SUFFIX, ignore_corruption};
 use vidalia_types::{Checkpoint, Height, encode};
 use zerocopy::IntoBytes;
 
@@ -11,64 +11,75 @@ use super::{
     ChunkId, Manifest, SNAPSHOT_SUFFIX, Section,
     directory::{PARTIAL_SUFFIX, format_name, list_numbers, publish_snapshot, remove_files},
     file::SnapshotFile,
+    indexed::INDEXED_FORMAT,
+    pieces::{Encoding, Piece, encode_patch},
+    plan::{Base, ChunkTask, Plan},
+    verify_chunk,
 };
 use crate::{
     LedgerResult,
+    packing::pack_records,
     shared_state::SharedState,
     terms::{TERMS_CHUNK_LEVEL, TERMS_GROUP_LEVEL},
     views::SnapshotView,
 };
 
-/// A step ends after about this many bytes, so that a sync of the log never waits behind more.
+/// A step ends after it has processed about this many bytes of memory.
 const STEP_BYTES: u64 = 4 << 20;
+/// A step syncs once this much is written, so that a sync of the log never waits behind much more.
+const SYNC_BYTES: u64 = 1 << 20;
 
 /// A snapshot that is written in steps. After an error it must be dropped.
 pub struct SnapshotWriter {
     shared: Arc<SharedState>,
     view: Arc<SnapshotView>,
     manifest: Manifest,
-    /// The chunks of each remaining step.
-    steps: VecDeque<Vec<ChunkId>>,
+    base: Option<Base>,
+    steps: VecDeque<Vec<ChunkTask>>,
     /// The file and the governance leaves, from the first step on.
     output: Option<(SnapshotFile, Vec<Vec<u8>>)>,
 }
 
+fn divide_tasks(tasks: Vec<ChunkTask>) -> VecDeque<Vec<ChunkTask>> {
+    let (mut steps, mut step_bytes) = (VecDeque::<Vec<_>>::new(), STEP_BYTES);
+    for task in tasks {
+        if step_bytes >= STEP_BYTES {
+            steps.push_back(Vec::new());
+            step_bytes = 0;
+        }
+        step_bytes += task.estimate_work();
+        let last_index = steps.len() - 1;
+        steps[last_index].push(task);
+    }
+    steps
+}
+
 impl SnapshotWriter {
+    /// The writer extends the file of the older snapshot up to `max_length_percent` of a new file.
     pub(crate) fn new(
         shared: Arc<SharedState>,
         view: Arc<SnapshotView>,
         checkpoint: Option<Checkpoint>,
-    ) -> Self {
+        max_length_percent: u64,
+    ) -> LedgerResult<Self> {
         let manifest = build_manifest(&shared, &view, checkpoint);
-        let mut step_bytes = 0;
-        let is_same_step = |previous: &ChunkId, _: &ChunkId| {
-            step_bytes += previous.estimate_bytes();
-            let is_full = step_bytes >= STEP_BYTES;
-            if is_full {
-                step_bytes = 0;
-            }
-            !is_full
-        };
-        let steps = manifest
-            .list_chunks()
-            .chunk_by(is_same_step)
-            .map(Vec::from)
-            .collect();
-        Self {
+        let Plan { base, tasks } = Plan::new(&shared, &manifest, max_length_percent)?;
+        Ok(Self {
             shared,
             view,
             manifest,
-            steps,
+            base,
+            steps: divide_tasks(tasks),
             output: None,
-        }
+        })
     }
 
     pub fn get_remaining_step_count(&self) -> usize {
         self.steps.len()
     }
 
-    /// Writes and syncs the next step. The last one completes the snapshot, keeps the two newest
-    /// snapshots, and returns the height of the older one.
+    /// Writes the next step. The last one completes the snapshot, keeps the two newest snapshots,
+    /// and returns the height of the older one.
     pub fn write_step(&mut self) -> LedgerResult<Option<Height>> {
         let data = &*self.shared.context.data.clone();
         let height = self.manifest.summary.height;
@@ -83,6 +94,7 @@ impl SnapshotWriter {
             self.shared.terms.sync()?;
             publish_snapshot(data, &name, height)?;
         }
+        (self.shared.tables.write().changes).add_base(&self.manifest.summary);
         Ok(prune_snapshots(data, 2)?.or(Some(height)))
     }
 
@@ -95,21 +107,85 @@ impl SnapshotWriter {
         }
     }
 
-    fn append_step(&mut self, data: &dyn FileSystem, name: &str) -> StorageResult<()> {
-        let (file, governance_leaves) = match &mut self.output {
-            Some(output) => output,
-            output @ None => {
-                remove_files(data, TEMPORARY_SUFFIX, |_| true)?;
-                // The new snapshot takes the disk space of the older one.
-                prune_snapshots(data, 1)?;
-                let file = SnapshotFile::create(data.create_file(name)?, &self.manifest)?;
-                output.insert((file, self.view.system.governance.state.to_leaves()))
+    /// Turns the file of the older snapshot into `name`, or replaces it with a new file.
+    fn open_output(&mut self, data: &dyn FileSystem, name: &str) -> StorageResult<SnapshotFile> {
+        remove_files(data, TEMPORARY_SUFFIX, |_| true)?;
+        let mut output = None;
+        if let Some(base) = &self.base {
+            match data.open_writable_file(&base.name)? {
+                Some(file) if file.get_length()? == base.length => {
+                    data.rename_file(&base.name, name)?;
+                    // The old name must not outlast the old trailer.
+                    data.sync_directory()?;
+                    output = Some(SnapshotFile::new(file, base.length));
+                }
+                _ => {
+                    self.steps = divide_tasks(Plan::for_new_file(&self.manifest).tasks);
+                    self.base = None;
+                }
             }
-        };
-        for id in self.steps.pop_front().unwrap_or_default() {
-            write_chunk(&self.shared, &self.view, governance_leaves, &id, file)?;
         }
-        file.sync_and_evict()
+        prune_snapshots(data, 1)?;
+        output.map(Ok).unwrap_or_else(|| {
+            let mut file = SnapshotFile::new(data.create_file(name)?, 0);
+            (file.append_payload(&INDEXED_FORMAT.encode_header())).map(|_| file)
+        })
+    }
+
+    fn append_step(&mut self, data: &dyn FileSystem, name: &str) -> LedgerResult<()> {
+        let (mut file, governance_leaves) = match self.output.take() {
+            Some(output) => output,
+            None => (
+                self.open_output(data, name)?,
+                self.view.system.governance.state.to_leaves(),
+            ),
+        };
+        for task in self.steps.pop_front().unwrap_or_default() {
+            self.write_chunk(&mut file, &governance_leaves, task)?;
+        }
+        if self.steps.is_empty() {
+            let terms_roots = self.base.as_ref().and_then(|base| base.terms_roots);
+            file.append_trailer(self.manifest.clone(), terms_roots)?;
+        }
+        if self.steps.is_empty() || file.get_unsynced_bytes() >= SYNC_BYTES {
+            file.sync_and_evict()?;
+        }
+        self.output = Some((file, governance_leaves));
+        Ok(())
+    }
+
+    fn write_chunk(
+        &self,
+        file: &mut SnapshotFile,
+        governance_leaves: &[Vec<u8>],
+        task: ChunkTask,
+    ) -> LedgerResult<()> {
+        let (id, mut pieces) = (task.id, task.pieces);
+        if !task.offsets.is_empty() {
+            let start = id.get_range().start;
+            let indexes =
+                Vec::from_iter((task.offsets.iter()).map(|offset| start + usize::from(*offset)));
+            let records = (self.shared.tables.read().receipts)
+                .gather_records(&self.view.state.receipts, &indexes);
+            pieces.push(Piece {
+                encoding: Encoding::Patch,
+                payload: file.append_payload(&encode_patch(&task.offsets, &records))?,
+            });
+        }
+        if !pieces.is_empty() {
+            file.set_pieces(id, pieces);
+            if !task.should_verify
+                || ignore_corruption(file.read_chunk(&id))?
+                    .is_some_and(|bytes| verify_chunk(&id, &bytes))
+            {
+                return Ok(());
+            }
+            tracing::warn!(section = ?id.section, index = id.index, "rewriting a damaged chunk");
+        }
+        let (encoding, bytes) = encode_chunk(&self.shared, &self.view, governance_leaves, &id);
+        let payload = file.append_payload(&bytes)?;
+        file.set_pieces(id, vec![Piece { encoding, payload }]);
+        Ok(())
     }
 }
 
@@ -163,47 +239,37 @@ fn build_manifest(
     }
 }
 
-/// Each copy is a statement of its own, which releases the lock on the tables before the write.
-fn write_chunk(
+/// Each copy is a statement of its own, which releases the lock on the tables before the encoding.
+fn encode_chunk(
     shared: &SharedState,
     view: &SnapshotView,
     governance_leaves: &[Vec<u8>],
     id: &ChunkId,
-    file: &mut SnapshotFile,
-) -> StorageResult<()> {
+) -> (Encoding, Vec<u8>) {
     let (state, range) = (&view.state, id.get_range());
-    match id.section {
-        Section::Governance => file.append_chunk(id, &encode(&governance_leaves[range])),
-        Section::Sites => {
-            let leaves: Vec<_> = state.sites.sites[range].iter().map(encode).collect();
-            file.append_chunk(id, &encode(&leaves))
-        }
+    let bytes = match id.section {
+        Section::Governance => encode(&governance_leaves[range]),
+        Section::Sites => encode(&Vec::from_iter(state.sites.sites[range].iter().map(encode))),
         Section::Accounts => {
-            let records = shared
-                .tables
-                .read()
-                .accounts
-                .copy_records(&state.accounts, range);
-            file.append_chunk(id, records.as_bytes())
+            let records = (shared.tables.read().accounts).copy_records(&state.accounts, range);
+            records.as_bytes().to_vec()
         }
         Section::TermsHashes => {
             let nodes =
                 (shared.tables.read().terms).copy_nodes(&state.terms, TERMS_GROUP_LEVEL, range);
-            let nodes: Vec<_> = nodes.into_iter().map(|node| node.0).collect();
-            file.append_chunk(id, nodes.as_bytes())
+            nodes.into_iter().flat_map(|node| node.0).collect()
         }
         Section::Receipts => {
-            let records = shared
-                .tables
-                .read()
-                .receipts
-                .copy_records(&state.receipts, range);
-            file.append_chunk(id, records.as_bytes())
+            let records = (shared.tables.read().receipts).copy_records(&state.receipts, range);
+            let mut bytes = Vec::new();
+            pack_records(&records, &mut bytes);
+            return (Encoding::Packed, bytes);
         }
         Section::Results => {
             let blocks = &view.recent.blocks;
             let block = &blocks[(id.index - blocks[0].digest.record.height.0) as usize];
-            file.append_chunk(id, block.results.records.as_bytes())
+            block.results.records.as_bytes().to_vec()
         }
-    }
+    };
+    (Encoding::Plain, bytes)
 }

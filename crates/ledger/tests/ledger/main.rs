@@ -2,6 +2,7 @@
 
 mod blocks;
 mod counts;
+mod extensions;
 mod fuzz;
 mod genesis;
 mod harness;

@@ -245,7 +245,7 @@ fn write_snapshot_in_bounded_steps_between_blocks() {
     let mut harness = Harness::new(300_000);
     harness.execute_block(&[]);
     let checkpoint = harness.end_period();
-    let mut writer = harness.reader.start_snapshot(&checkpoint).unwrap();
+    let mut writer = harness.reader.start_snapshot(&checkpoint, 200).unwrap();
     assert_eq!(writer.get_remaining_step_count(), 3);
     for step_count in 1..3 {
         assert_eq!(writer.write_step().unwrap(), None);

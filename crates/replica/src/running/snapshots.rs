@@ -17,6 +17,10 @@ const MAX_SNAPSHOT_DURATION_MS: u64 = 40_000;
 /// It removes a large file, which can stall `fsync`, and a quorum must not stall together.
 const MAX_START_DELAY_MS: u64 = 15_000;
 
+/// A snapshot file grows by the changes up to a limit, in percent of a new file. The random delay
+/// adds up to 100 to it, so that operators write new files in different intervals.
+const MIN_LENGTH_LIMIT_PERCENT: u64 = 150;
+
 impl Running {
     pub(super) fn poll_snapshot(&mut self, host: &mut Host, now: Now) {
         let Some(snapshot) = &mut self.snapshot else {
@@ -41,7 +45,8 @@ impl Running {
             let interval_ms =
                 PERIOD_MS.saturating_mul(host.local.parameters.snapshot_interval_periods);
             let max_delay_ms = (interval_ms / 2).min(MAX_START_DELAY_MS);
-            let start_ms = now.monotonic_ms + host.rng.random_range(0..=max_delay_ms);
+            let delay_ms = host.rng.random_range(0..=max_delay_ms);
+            let start_ms = now.monotonic_ms + delay_ms;
             self.snapshot = Some(PacedSnapshot {
                 writer: None,
                 next_step_ms: start_ms,
@@ -49,8 +54,11 @@ impl Running {
             });
             // The writer pins the view, which catch-up could otherwise evict during the delay.
             let reader = self.reader.clone();
+            let max_length_percent =
+                MIN_LENGTH_LIMIT_PERCENT + 100 * delay_ms / max_delay_ms.max(1);
             let job = Job::new(Queue::Background, "write_snapshot", move || {
-                Ok(Some(Box::new(reader.start_snapshot(&checkpoint)?)))
+                let writer = reader.start_snapshot(&checkpoint, max_length_percent)?;
+                Ok(Some(Box::new(writer)))
             });
             self.run_job(host, job, RunningCompletion::SnapshotStep);
         }

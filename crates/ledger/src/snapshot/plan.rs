@@ -1,0 +1,163 @@
+//! Decides what a snapshot writes: only the changes since the older snapshot, whose file it then
+//! extends, or everything.
+
+use vidalia_storage::{StorageResult, ignore_corruption};
+
+use super::{
+    ChunkId, Manifest, SNAPSHOT_SUFFIX, Section,
+    directory::{format_name, list_numbers},
+    file::{SnapshotFile, read_manifest},
+    payload::Payload,
+    pieces::Piece,
+};
+use crate::shared_state::SharedState;
+
+/// Each snapshot reads back about this much of what it reuses, so that no damage stays for ever.
+const SCRUBBED_BYTES: u64 = 16 << 20;
+/// A patch is written for at most this part of a chunk's receipts.
+const MAX_PATCH_DIVISOR: usize = 2;
+/// The typical length of a receipt in a patch.
+const PATCH_BYTES_PER_RECEIPT: u64 = 14;
+
+/// How one chunk is stored.
+pub(super) struct ChunkTask {
+    pub(super) id: ChunkId,
+    /// What the extended file has of the chunk. Without any, it is written in full.
+    pub(super) pieces: Vec<Piece>,
+    /// The ascending offsets of the receipts that have changed since `pieces`.
+    pub(super) offsets: Vec<u16>,
+    pub(super) should_verify: bool,
+}
+
+impl ChunkTask {
+    fn new(id: ChunkId) -> Self {
+        Self {
+            id,
+            pieces: Vec::new(),
+            offsets: Vec::new(),
+            should_verify: false,
+        }
+    }
+
+    /// Returns about how many bytes of memory the task processes.
+    pub(super) fn estimate_work(&self) -> u64 {
+        match self.pieces.is_empty() || self.should_verify {
+            true => self.id.estimate_bytes(),
+            // Each is a cache miss.
+            false => 128 * self.offsets.len() as u64,
+        }
+    }
+}
+
+/// The snapshot whose file is extended.
+pub(super) struct Base {
+    pub(super) name: String,
+    pub(super) length: u64,
+    /// Present if the new snapshot has the same.
+    pub(super) terms_roots: Option<Payload>,
+}
+
+pub(super) struct Plan {
+    pub(super) base: Option<Base>,
+    pub(super) tasks: Vec<ChunkTask>,
+}
+
+impl Plan {
+    pub(super) fn for_new_file(manifest: &Manifest) -> Self {
+        Self {
+            base: None,
+            tasks: Vec::from_iter(manifest.list_chunks().into_iter().map(ChunkTask::new)),
+        }
+    }
+
+    /// Extends the older snapshot unless its file would exceed `max_length_percent` of a new one.
+    pub(super) fn new(
+        shared: &SharedState,
+        manifest: &Manifest,
+        max_length_percent: u64,
+    ) -> StorageResult<Self> {
+        let plan = ignore_corruption(plan_extension(shared, manifest, max_length_percent))?;
+        Ok(plan
+            .flatten()
+            .unwrap_or_else(|| Self::for_new_file(manifest)))
+    }
+}
+
+/// Returns the offsets of the overwritten receipts of each chunk, in any order and with duplicates.
+fn list_changes(shared: &SharedState, base: &Manifest, new: &Manifest) -> Option<Vec<Vec<u16>>> {
+    let blocks = (shared.tables.read().changes).find_changes(&base.summary, new.summary.height)?;
+    let level = Section::Receipts.get_chunk_level();
+    let mut chunks = vec![Vec::new(); new.receipt_roots.len()];
+    for id in blocks.iter().flat_map(|ids| ids.iter()) {
+        chunks[(id >> level) as usize].push((id % (1 << level)) as u16);
+    }
+    Some(chunks)
+}
+
+fn plan_extension(
+    shared: &SharedState,
+    manifest: &Manifest,
+    max_length_percent: u64,
+) -> StorageResult<Option<Plan>> {
+    let data = &*shared.context.data;
+    let Some(height) = list_numbers(data, SNAPSHOT_SUFFIX)?.get(1).copied() else {
+        return Ok(None);
+    };
+    let name = format_name(height, SNAPSHOT_SUFFIX);
+    let Some(file) = data
+        .open_file(&name)?
+        .filter(|file| !file.has_other_links())
+    else {
+        return Ok(None);
+    };
+    let (base, file) = (read_manifest(&*file)?, SnapshotFile::open(file)?);
+    let Some(trailer) = file.trailer else {
+        return Ok(None);
+    };
+    let mut changes = list_changes(shared, &base, manifest);
+    let Plan { mut tasks, .. } = Plan::for_new_file(manifest);
+    let mut new_file_bytes = trailer.terms_roots.get_length();
+    let mut added_bytes = 0;
+    for task in &mut tasks {
+        let (id, stored) = (task.id, file.find_position(&task.id));
+        let full_bytes = stored.map_or(id.estimate_bytes(), |(_, pieces)| {
+            pieces[0].payload.get_length()
+        });
+        if let Some((stored_id, pieces)) = stored {
+            let changes = changes.as_mut().filter(|_| id.section == Section::Receipts);
+            if *stored_id == id {
+                task.pieces = pieces.to_vec();
+            } else if let Some(changes) = changes {
+                let mut offsets = std::mem::take(&mut changes[id.index as usize]);
+                offsets.extend((stored_id.item_count..id.item_count).map(|offset| offset as u16));
+                offsets.sort_unstable();
+                offsets.dedup();
+                if offsets.len() <= id.item_count as usize / MAX_PATCH_DIVISOR {
+                    (task.pieces, task.offsets) = (pieces.to_vec(), offsets);
+                }
+            }
+        }
+        new_file_bytes += full_bytes;
+        added_bytes += match task.pieces.is_empty() {
+            true => full_bytes,
+            false => PATCH_BYTES_PER_RECEIPT * task.offsets.len() as u64,
+        };
+    }
+    let stride = (new_file_bytes / SCRUBBED_BYTES).max(1) as usize;
+    let [first, second, ..] = manifest.summary.compute_root().0;
+    let scrubbed = tasks
+        .iter_mut()
+        .skip(usize::from(u16::from_le_bytes([first, second])) % stride);
+    (scrubbed.step_by(stride)).for_each(|task| task.should_verify = true);
+    let (_, length) = file.get_name_and_length();
+    let terms_roots = (base.terms_roots == manifest.terms_roots).then_some(trailer.terms_roots);
+    let is_worthwhile = 100 * (length + added_bytes) <= max_length_percent * new_file_bytes;
+    Ok(is_worthwhile.then_some(Plan {
+        base: Some(Base {
+            name,
+            length,
+            terms_roots,
+        }),
+        tasks,
+    }))
+}
