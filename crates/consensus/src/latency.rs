@@ -192,6 +192,19 @@ impl Latency {
         times_ms.get(member_count - 1).copied()
     }
 
+    /// Returns the median round trip to `member`, if that is a reachable peer.
+    pub fn find_link_round_trip_ms(
+        &self,
+        context: &Context,
+        now_ms: u64,
+        member: usize,
+    ) -> Option<u64> {
+        let link = &self.links[member];
+        let is_reachable = now_ms <= link.last_progress?.1 + context.timing.max_report_age_ms;
+        (link.round_trips.find_percentile_ms(50))
+            .filter(|_| is_reachable && Some(member) != context.own_member)
+    }
+
     /// Returns the median, over the reachable members, of the time that the last round trip spent in
     /// queues. Only a queue on this operator's own link delays most of them.
     pub fn compute_queue_delay_ms(&self, context: &Context, now_ms: u64) -> u64 {

@@ -61,9 +61,12 @@ pub(crate) struct Timing {
     pub probe_timeout_ms: u64,
     pub probe_resend_ms: u64,
 
-    /// Time for a proposed batch that is in flight to arrive before it is requested from the leader.
+    /// Time for a proposed batch to arrive from its owner or a neighbor, before the leader is asked.
     pub vote_fetch_delay_ms: u64,
     pub vote_fetch_interval_ms: u64,
+    /// The difference between round trips to peers that count as equally near. A reply may take
+    /// twice this much longer than a round trip.
+    pub neighbor_slack_ms: u64,
     /// Time between scans of the peers' reports. A gap must outlast one scan before it is fetched.
     pub repair_scan_ms: u64,
     pub repair_timeout_ms: u64,
@@ -150,8 +153,9 @@ impl Timing {
             probe_timeout_ms: 5 * step_ms,
             probe_resend_ms: 2 * step_ms,
 
-            vote_fetch_delay_ms: step_ms / 2,
+            vote_fetch_delay_ms: step_ms * 3 / 4,
             vote_fetch_interval_ms: step_ms * 3 / 2,
+            neighbor_slack_ms: step_ms / 10,
             repair_scan_ms: step_ms * 3 / 4,
             repair_timeout_ms: step_ms * 11 / 5,
             max_repair_pause_ms: 64 * step_ms,

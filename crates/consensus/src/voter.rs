@@ -321,26 +321,24 @@ impl Voter {
                         sequence,
                         digest: Some(reference.digest),
                     },
-                    reference.digest,
                 )),
             }
         }
         if missing.is_empty() {
             return Ok(Some(batches));
         }
+        missing.retain(|(lane, query)| {
+            (inputs.scheduler.iterate_versions(*lane, query.sequence))
+                .all(|received| Some(received.digest) != query.digest)
+        });
+        if now_ms >= candidate.urgent_ms {
+            (inputs.repair).request_proposed_batches(context, now_ms, candidate.leader, &missing);
+        }
         if self.fetch_ms.is_some_and(|fetch_ms| now_ms >= fetch_ms) {
             self.fetch_ms = Some(now_ms + context.timing.vote_fetch_interval_ms);
-            missing.retain(|(lane, query, digest)| {
-                (inputs.scheduler.iterate_versions(*lane, query.sequence))
-                    .all(|received| received.digest != *digest)
-            });
             if !missing.is_empty() {
-                inputs.repair.request_batches(
-                    context,
-                    now_ms,
-                    candidate.leader,
-                    missing.into_iter().map(|(_, query, _)| query).collect(),
-                );
+                let queries = missing.into_iter().map(|(_, query)| query).collect();
+                (inputs.repair).request_batches(context, now_ms, candidate.leader, queries);
             }
         }
         Ok(None)

@@ -43,7 +43,7 @@ impl Consensus {
         }
         let is_first_copy =
             sender == lane && self.lanes.lanes[lane].record_broadcast(header.sequence);
-        let is_reply = !is_first_copy && self.repair.try_record_reply(sender, lane);
+        let is_reply = !is_first_copy && self.repair.try_record_reply(now_ms, sender, lane);
         if sender != lane && !self.repair.is_requested(now_ms, sender, lane) {
             return is_reply;
         }

@@ -217,6 +217,12 @@ impl Consensus {
                 self.monitor
                     .record_contact(now.monotonic_ms, sender, absence_ms);
             }
+            self.repair.request_reported_batches(
+                &mut self.context,
+                now.monotonic_ms,
+                (&self.lanes, &self.scheduler),
+                (sender, &progress),
+            );
             self.peers.record_progress(sender, progress);
         }
     }

@@ -431,6 +431,8 @@ impl Consensus {
         let deadlines = [
             Some(self.own_lane.get_deadline_ms()),
             self.scheduler.get_deadline_ms(),
+            (self.repair.neighbors.find_retry_ms(now.monotonic_ms))
+                .filter(|_| self.voter.is_undecided()),
             (self.leader.as_ref()).map(|leader| leader.get_preparation_ms(&self.context, now)),
             self.leader.as_ref().map(Leader::get_deadline_ms),
         ];
@@ -532,7 +534,7 @@ impl Consensus {
             &mut self.context,
             now_ms,
             (&self.lanes, &self.scheduler),
-            &self.peers,
+            (&self.peers, &self.latency),
             self.chain.committed.height,
         );
         if now_ms >= self.next_report_scan_ms {

@@ -1,6 +1,7 @@
 //! Lanes: each operator's numbered sequence of batches, and their dissemination.
 
 mod backlog;
+mod neighbors;
 mod own;
 mod pacer;
 mod recent;

@@ -12,9 +12,10 @@ use vidalia_types::{
     limits::{MAX_BLOCK_BATCHES, MAX_OPERATORS},
 };
 
-use super::{Lanes, Scheduler, serving::ServingLimits};
+use super::{Lanes, Scheduler, neighbors::Neighbors, serving::ServingLimits};
 use crate::{
-    BatchQuery, Body, chain::Chain, context::Context, limits::MAX_LANE_BATCHES, peers::Peers,
+    BatchQuery, Body, Progress, chain::Chain, context::Context, latency::Latency,
+    limits::MAX_LANE_BATCHES, peers::Peers,
 };
 
 /// A batch is *overdue* once an honest peer has reported it for this many scans. It is then fetched
@@ -24,6 +25,10 @@ const OVERDUE_SCANS: usize = 4;
 const MAX_HEIGHT_LEAD: u64 = 3;
 /// Most batches of a lane that are requested before any is overdue.
 const MAX_EARLY_QUERIES: u64 = 8;
+/// The batches after the held ones of a lane that a neighbor's report can cause to be requested.
+const MAX_REPORTED_QUERIES: u64 = 3;
+/// Packet loss explains this many missing batches, or one for each fourth lane.
+const MIN_LOSS_GAPS: usize = 4;
 /// Most unanswered queries that are remembered for one peer and lane.
 const MAX_UNANSWERED_QUERIES: u64 = 2 * MAX_LANE_BATCHES;
 
@@ -87,6 +92,7 @@ pub(crate) struct Repair {
     pending_requests: BTreeMap<(usize, usize), PendingRequest>,
     /// Its items are lanes.
     fetcher: Fetcher<usize>,
+    pub neighbors: Neighbors,
     pub serving: ServingLimits,
     next_scan_ms: u64,
 }
@@ -112,6 +118,7 @@ impl Repair {
                 context.local.id,
                 context.rng.random(),
             ),
+            neighbors: Neighbors::new(context.get_member_count()),
             serving: ServingLimits::new(context, now_ms),
             next_scan_ms: 0,
         }
@@ -124,7 +131,8 @@ impl Repair {
     }
 
     /// Counts a batch of `lane` from `sender` as a reply, however late, if a query is unanswered.
-    pub fn try_record_reply(&mut self, sender: usize, lane: usize) -> bool {
+    pub fn try_record_reply(&mut self, now_ms: u64, sender: usize, lane: usize) -> bool {
+        self.neighbors.record_reply(now_ms, sender);
         if let Some(request) =
             (self.gaps.get_mut(&lane)).and_then(|gap| gap.requests.get_mut(&sender))
         {
@@ -157,19 +165,92 @@ impl Repair {
         context.send_message(peer, Body::BatchRequest(queries));
     }
 
+    /// Asks two neighbors for each of `queries`, the batches of a proposal that have not arrived.
+    pub fn request_proposed_batches(
+        &mut self,
+        context: &mut Context,
+        now_ms: u64,
+        leader: usize,
+        queries: &[(usize, BatchQuery)],
+    ) {
+        let sources = (2, |member| member != leader);
+        self.request_from_neighbors(context, now_ms, queries, sources);
+    }
+
+    /// Asks `peer`, if it is a neighbor, for the next batches that its `progress` reports.
+    pub fn request_reported_batches(
+        &mut self,
+        context: &mut Context,
+        now_ms: u64,
+        (lanes, scheduler): (&Lanes, &Scheduler),
+        (peer, progress): (usize, &Progress),
+    ) {
+        if !self.neighbors.contains_member(peer) {
+            return;
+        }
+        let mut queries = Vec::new();
+        for (index, (lane, reported)) in
+            lanes.lanes.iter().zip(&progress.held_sequences).enumerate()
+        {
+            let quota_bytes = context.limits.quota_bytes;
+            if *reported <= lane.held_sequence
+                || lanes.compute_room(context, now_ms, index, quota_bytes, (0, 0)) == 0
+            {
+                continue;
+            }
+            let last = (lane.held_sequence + MAX_REPORTED_QUERIES).min(*reported);
+            let missing = (lane.held_sequence + 1..=last)
+                .filter(|sequence| scheduler.is_missing(lanes, index, *sequence));
+            queries.extend(missing.map(|sequence| {
+                let (lane, digest) = (context.get_operator(index), None);
+                (
+                    index,
+                    BatchQuery {
+                        lane,
+                        sequence,
+                        digest,
+                    },
+                )
+            }));
+        }
+        self.request_from_neighbors(context, now_ms, &queries, (1, |member| member == peer));
+    }
+
+    /// Packet loss leaves few gaps. Many show that this operator or its link is behind, and
+    /// second copies would delay it further.
+    fn request_from_neighbors(
+        &mut self,
+        context: &mut Context,
+        now_ms: u64,
+        queries: &[(usize, BatchQuery)],
+        sources: (usize, impl Fn(usize) -> bool),
+    ) {
+        if queries.len() > MIN_LOSS_GAPS.max(context.get_member_count() / 4) {
+            return;
+        }
+        for (peer, queries) in (self.neighbors).assign_queries(context, now_ms, queries, sources) {
+            self.request_batches(context, now_ms, peer, queries);
+        }
+    }
+
     /// Requests batches that are overdue, or for which a lane has waited since the previous scan.
     pub fn scan_lanes(
         &mut self,
         context: &mut Context,
         now_ms: u64,
         (lanes, scheduler): (&Lanes, &Scheduler),
-        peers: &Peers,
+        (peers, latency): (&Peers, &Latency),
         committed_height: Height,
     ) {
         if now_ms < self.next_scan_ms {
             return;
         }
         self.next_scan_ms = now_ms + context.timing.repair_scan_ms;
+        self.neighbors
+            .update_links(context, now_ms, |context, member| {
+                (latency.find_link_round_trip_ms(context, now_ms, member))
+                    .filter(|_| !scheduler.is_banned(context, now_ms, member))
+            });
         let reports: Vec<_> = peers
             .iterate_live(now_ms, context.timing.max_report_age_ms)
             .filter(|(peer, _)| !scheduler.is_banned(context, now_ms, *peer))
@@ -279,10 +360,7 @@ impl Repair {
         let last_overdue = gap.record_claims(&claims);
         // Fetching what only waits for verification would add load to a busy operator. An
         // invalid batch delays the fetch once, because its sender is then ignored.
-        let is_missing = |sequence: &u64| {
-            lanes.lanes[lane].is_vacant(*sequence)
-                && scheduler.iterate_versions(lane, *sequence).next().is_none()
-        };
+        let is_missing = |sequence: &u64| scheduler.is_missing(lanes, lane, *sequence);
         let compute_last = |is_overdue: bool| {
             let is_unlimited = is_overdue || Some(lane) == context.own_member;
             let max_count = if is_unlimited {

@@ -118,6 +118,12 @@ impl Scheduler {
             .map(|(_, batch)| batch)
     }
 
+    /// Returns whether `lane` could store a batch at `sequence`, and none has arrived.
+    pub fn is_missing(&self, lanes: &Lanes, lane: usize, sequence: u64) -> bool {
+        lanes.lanes[lane].is_vacant(sequence)
+            && self.iterate_versions(lane, sequence).next().is_none()
+    }
+
     /// Returns whether every batch from `sender` is dropped.
     pub fn is_banned(&self, context: &Context, now_ms: u64, sender: usize) -> bool {
         self.score.is_banned(now_ms, context.get_operator(sender))

@@ -119,6 +119,8 @@ pub struct Harness {
     pub voted: Vec<VotedBlock>,
     pub commits: Vec<CommittedBlock>,
     pub throttled_peers: Vec<u16>,
+    /// The recipient of each `BatchRequest`.
+    pub queried_peers: Vec<u16>,
     /// Messages since the last `take_sent`, and whether each waited for the disk.
     sent: Vec<(Body, bool)>,
     id: u16,
@@ -209,6 +211,7 @@ impl Harness {
             voted,
             commits: Vec::new(),
             throttled_peers: Vec::new(),
+            queried_peers: Vec::new(),
             sent: Vec::new(),
             is_verifier_stalled: false,
             is_disk_stalled: false,
@@ -241,7 +244,12 @@ impl Harness {
 
     fn apply_action(&mut self, action: Action) {
         match action {
-            Action::Send { message, .. } => self.sent.push((message.body, false)),
+            Action::Send { to, message } => {
+                if let (Recipient::Operator(peer), Body::BatchRequest(_)) = (to, &message.body) {
+                    self.queried_peers.push(peer.0);
+                }
+                self.sent.push((message.body, false))
+            }
             Action::SendToFollowers(..) => {}
             Action::Persist {
                 safety,

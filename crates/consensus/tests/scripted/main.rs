@@ -7,6 +7,7 @@ mod harness;
 mod lanes;
 mod leading;
 mod links;
+mod neighbors;
 mod omission;
 mod restart;
 mod serving;
