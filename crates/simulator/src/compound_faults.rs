@@ -83,9 +83,15 @@ pub fn draw_fault_file(seed: u64, operator_count: u32, duration_ms: u64) -> Valu
     honest.shuffle(rng);
     let (first_half, second_half) = honest.split_at(honest.len() / 2);
     let phases = [(ONSET_MS, duration_ms / 2), (duration_ms / 2, duration_ms)];
+    let phases = phases.map(|interval_ms| draw_phase(rng, &faulty, interval_ms));
+    let block_lies = phases.each_ref().map(|phase| draw_block_lie(rng, phase));
+    let faults = phases
+        .into_iter()
+        .flatten()
+        .chain(block_lies.into_iter().flatten());
     json!({
         "operator_sets": {"faulty": faulty, "first_half": first_half, "second_half": second_half},
-        "faults": phases.map(|interval_ms| draw_phase(rng, &faulty, interval_ms)).concat(),
+        "faults": Vec::from_iter(faults),
     })
 }
 
@@ -154,9 +160,40 @@ fn draw_phase(rng: &mut ChaCha8Rng, faulty: &[u32], (at_ms, until_ms): (u64, u64
     kinds.enumerate().map(build_fault).collect()
 }
 
+/// In half of the draws, the operators that combine kinds in `phase` also lie about block proofs,
+/// unless they already lie to clients.
+fn draw_block_lie(rng: &mut ChaCha8Rng, phase: &[Value]) -> Option<Value> {
+    let mode = ["stale_block", "dropped_nonce", "other_nonce"].get(rng.random_range(0..6))?;
+    let last =
+        (phase.last()).filter(|last| EXCLUSIVE_KINDS.iter().all(|kind| last["kind"] != *kind))?;
+    (phase.iter().all(|fault| fault["kind"] != "lying_to_clients")).then(|| {
+        json!({"kind": "lying_to_clients", "mode": mode, "operators": last["operators"], "at_ms": last["at_ms"], "until_ms": last["until_ms"]})
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::ApiForgery::{DroppedNonce, OtherNonce, StaleBlock};
+
+    fn is_block_lie(kind: &FaultKind) -> bool {
+        matches!(
+            kind,
+            FaultKind::LyingToClients(StaleBlock { .. } | DroppedNonce | OtherNonce)
+        )
+    }
+
+    #[test]
+    fn draw_each_lie_about_block_proofs() {
+        let plans = (0..30).map(|seed| draw_scaled_plan(seed, 100, 60_000));
+        let kinds = Vec::from_iter(plans.flat_map(|plan| plan.faults).map(|fault| fault.kind));
+        for forgery in [StaleBlock { age_ms: 0 }, DroppedNonce, OtherNonce] {
+            assert!(
+                kinds.contains(&FaultKind::LyingToClients(forgery)),
+                "{forgery:?}"
+            );
+        }
+    }
 
     #[test]
     fn give_every_faulty_operator_an_implemented_fault_in_both_phases() {
@@ -166,7 +203,8 @@ mod tests {
             assert!(plan.faults_not_run.is_empty(), "seed {seed}");
             let [first, second] = [ONSET_MS, 30_000].map(|at_ms| {
                 let faults = plan.faults.iter().filter(|fault| fault.at_ms == at_ms);
-                assert!((2..=4).contains(&faults.clone().count()), "seed {seed}");
+                let kinds = faults.clone().filter(|fault| !is_block_lie(&fault.kind));
+                assert!((2..=4).contains(&kinds.count()), "seed {seed}");
                 OperatorSet::from_iter(faults.flat_map(|fault| fault.operators.clone()))
             });
             assert_eq!(first.len(), get_fault_limit(operator_count as usize));

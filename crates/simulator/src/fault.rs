@@ -286,10 +286,21 @@ impl LaneMode {
 pub enum ApiForgery {
     AcknowledgeAndDrop,
     FalseRejection,
-    StaleProof { age_ms: u64 },
+    /// Serves checkpoints, their proofs and block proofs of this age.
+    StaleProof {
+        age_ms: u64,
+    },
     AlteredHolder,
     OtherReceipt,
     NoResponse,
+    /// Serves only block proofs of this age.
+    StaleBlock {
+        age_ms: u64,
+    },
+    /// Accepts a read by nonce, and never orders the nonce.
+    DroppedNonce,
+    /// Orders another nonce, and proves its block.
+    OtherNonce,
 }
 
 /// What a faulty operator tells peers that catch up.

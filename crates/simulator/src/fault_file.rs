@@ -247,6 +247,11 @@ impl FaultEntry {
             },
             Some("altered_holder") => ApiForgery::AlteredHolder,
             Some("other_receipt") => ApiForgery::OtherReceipt,
+            Some("stale_block") => ApiForgery::StaleBlock {
+                age_ms: self.age_ms.unwrap_or(0),
+            },
+            Some("dropped_nonce") => ApiForgery::DroppedNonce,
+            Some("other_nonce") => ApiForgery::OtherNonce,
             Some("no_response") => ApiForgery::NoResponse,
             Some(_) => return None,
         })

@@ -25,7 +25,7 @@ mod schedule;
 mod scheme;
 mod stages;
 
-pub use byzantine::{ByzantineCore, FaultReport, STEERING_WINDOW_MS};
+pub use byzantine::{ByzantineCore, FaultReport, STEERING_WINDOW_MS, forge_stale_block_proof};
 pub use checker::{Property, Violation};
 pub use cluster::{
     CallCounts, Cluster, Delivery, Disks, Envelope, RunReport, SimulationError, get_delay_ms,

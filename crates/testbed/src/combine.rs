@@ -38,11 +38,13 @@ fn describe_report(report: &Value) -> String {
     let mut lines = Vec::new();
     if report.get("submitted_count").is_some() {
         lines.push(format!(
-            "committed {}/s, unknown {}; worst driver: acknowledgment p99 {} ms, submit to proof p99 {} ms, cold job p99 {} ms, checkpoint lag {} ms",
+            "committed {}/s, unknown {}; worst driver: acknowledgment p99 {} ms, submit to block proof p99 {} ms, submit to proof p99 {} ms, read by nonce p99 {} ms, cold job p99 {} ms, checkpoint lag {} ms",
             report["committed_per_second"],
             report["unknown_count"],
             report["acknowledgment_ms"]["p99"],
+            report["submit_to_block_proof_ms"]["p99"],
             report["submit_to_proof_ms"]["p99"],
+            report["nonce_read_ms"]["p99"],
             report["cold_job_ms"]["p99"],
             report["checkpoint_lag_ms"]["max"]
         ));

@@ -6,12 +6,13 @@
 use std::io::{BufRead, Write};
 
 use serde::{Deserialize, Serialize};
+use vidalia_client::VerifiedBlockProof;
 use vidalia_types::{
     AccountId, BlsPublicKey, Checkpoint, Height, Outcome, Period, Receipt, ReceiptId, RequestId,
     StateRoot,
 };
 
-pub const HISTORY_FORMAT_VERSION: u8 = 1;
+pub const HISTORY_FORMAT_VERSION: u8 = 2;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Header {
@@ -81,12 +82,50 @@ pub struct WriteRecord {
     pub execution: Option<Execution>,
 }
 
-/// The block of a verified acknowledgment.
+/// The block of a verified acknowledgment or block proof.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct BlockRecord {
     pub height: Height,
     pub timestamp_ms: u64,
     pub state_root: StateRoot,
+}
+
+impl From<&vidalia_types::BlockDigest> for BlockRecord {
+    fn from(digest: &vidalia_types::BlockDigest) -> Self {
+        Self {
+            height: digest.record.height,
+            timestamp_ms: digest.record.timestamp_ms,
+            state_root: digest.state_root,
+        }
+    }
+}
+
+/// One receipt of a verified block proof.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BlockProofRecord {
+    pub block: BlockRecord,
+    pub receipt: ReceiptState,
+    /// The height of the write that it follows; `None` for a read by nonce.
+    pub min_height: Option<Height>,
+    /// Whether the client has used a nonce, which it also does if no block is recent.
+    pub has_nonce: bool,
+    pub sent_ms: u64,
+}
+
+impl BlockProofRecord {
+    pub fn iterate_records(
+        verified: &VerifiedBlockProof,
+        min_height: Option<Height>,
+        sent_ms: u64,
+    ) -> impl Iterator<Item = Self> {
+        verified.proof.iterate_holdings().map(move |holding| Self {
+            block: (&verified.proof.block).into(),
+            receipt: holding.receipt.into(),
+            min_height,
+            has_nonce: verified.nonce.is_some(),
+            sent_ms,
+        })
+    }
 }
 
 /// A verified proof of the state at `height`.
@@ -141,6 +180,7 @@ pub struct History {
     pub writes: Vec<WriteRecord>,
     pub blocks: Vec<BlockRecord>,
     pub proofs: Vec<ProofRecord>,
+    pub block_proofs: Vec<BlockProofRecord>,
     pub checkpoints: Vec<CheckpointRecord>,
     pub reports: Vec<OperatorReport>,
 }
@@ -153,6 +193,7 @@ enum Line {
     Write(WriteRecord),
     Block(BlockRecord),
     Proof(ProofRecord),
+    BlockProof(BlockProofRecord),
     Checkpoint(CheckpointRecord),
     Report(OperatorReport),
     /// The last line, without which the file is truncated.
@@ -171,7 +212,7 @@ pub enum HistoryError {
         line_number: usize,
         source: serde_json::Error,
     },
-    #[error("expected one header, on line 1, with format_version {HISTORY_FORMAT_VERSION}")]
+    #[error("expected one header, on line 1, with format_version 1 to {HISTORY_FORMAT_VERSION}")]
     Header,
     #[error("expected an end line with record_count {0}; the file is truncated or edited")]
     Truncated(usize),
@@ -185,6 +226,7 @@ impl History {
             .chain(self.writes.iter().copied().map(Line::Write))
             .chain(self.blocks.iter().copied().map(Line::Block))
             .chain(self.proofs.iter().copied().map(Line::Proof))
+            .chain(self.block_proofs.iter().copied().map(Line::BlockProof))
             .chain(self.checkpoints.iter().copied().map(Line::Checkpoint))
             .chain(self.reports.iter().copied().map(Line::Report));
         let record_count = records.clone().count();
@@ -208,7 +250,9 @@ impl History {
             })?;
             is_complete = false;
             match (line_number, line) {
-                (1, Line::Header(header)) if header.format_version == HISTORY_FORMAT_VERSION => {
+                (1, Line::Header(header))
+                    if (1..=HISTORY_FORMAT_VERSION).contains(&header.format_version) =>
+                {
                     history.header = header;
                     continue;
                 }
@@ -217,6 +261,7 @@ impl History {
                 (_, Line::Write(record)) => history.writes.push(record),
                 (_, Line::Block(record)) => history.blocks.push(record),
                 (_, Line::Proof(record)) => history.proofs.push(record),
+                (_, Line::BlockProof(record)) => history.block_proofs.push(record),
                 (_, Line::Checkpoint(record)) => history.checkpoints.push(record),
                 (_, Line::Report(record)) => history.reports.push(record),
                 (_, Line::End { record_count }) => {

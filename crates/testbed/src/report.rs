@@ -8,7 +8,10 @@ use vidalia_types::Outcome;
 
 use crate::{
     check::Violation,
-    load::scheduler::{StepRecord, StepResult},
+    load::{
+        block_reads::{BlockRead, BlockReadKind},
+        scheduler::{StepRecord, StepResult},
+    },
     recording::{Change, History, has_overlap},
     workload::{Action, Expectation, StepIndex, Workload},
 };
@@ -68,17 +71,21 @@ pub struct Second {
     pub unknown_count: u64,
     pub acknowledgment_ms: Distribution,
     pub submit_to_proof_ms: Distribution,
+    pub submit_to_block_proof_ms: Distribution,
+    pub nonce_read_ms: Distribution,
     /// Of the period that ends in this second.
     pub checkpoint_lag_ms: Option<u64>,
 }
 
 /// The latencies that overlap one fault, including those in flight at its onset and exempt ones.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct FaultWindow {
     pub at_ms: u64,
     pub until_ms: Option<u64>,
     pub acknowledgment_ms: Distribution,
     pub submit_to_proof_ms: Distribution,
+    pub submit_to_block_proof_ms: Distribution,
+    pub nonce_read_ms: Distribution,
     pub cold_job_ms: Distribution,
     pub checkpoint_lag_ms: Distribution,
 }
@@ -101,6 +108,8 @@ pub struct Report {
     pub committed_per_second: f64,
     pub acknowledgment_ms: Distribution,
     pub submit_to_proof_ms: Distribution,
+    pub submit_to_block_proof_ms: Distribution,
+    pub nonce_read_ms: Distribution,
     /// Of every proof, from its own start.
     pub proof_ms: Distribution,
     /// From the start of a cold job until its proof is verified. No other latency includes these jobs.
@@ -173,8 +182,18 @@ impl fmt::Display for Report {
         )?;
         writeln!(formatter, "acknowledgment   {}", self.acknowledgment_ms)?;
         writeln!(formatter, "submit to proof  {}", self.submit_to_proof_ms)?;
-        if self.cold_job_ms.sample_count > 0 {
-            writeln!(formatter, "cold job         {}", self.cold_job_ms)?;
+        writeln!(
+            formatter,
+            "  to block proof {}",
+            self.submit_to_block_proof_ms
+        )?;
+        for (name, distribution) in [
+            ("read by nonce", self.nonce_read_ms),
+            ("cold job", self.cold_job_ms),
+        ] {
+            if distribution.sample_count > 0 {
+                writeln!(formatter, "{name:16} {distribution}")?;
+            }
         }
         writeln!(formatter, "checkpoint lag   {}", self.checkpoint_lag_ms)?;
         if let Some(count) = self.replaced_honest_leader_count {
@@ -212,6 +231,7 @@ struct Sample {
 pub struct RunRecords<'a> {
     pub workload: &'a Workload,
     pub records: &'a [StepRecord],
+    pub block_reads: &'a [BlockRead],
     pub history: &'a History,
     pub exempt_intervals_ms: &'a [(u64, u64)],
     /// `at_ms` and `until_ms` of each fault.
@@ -231,6 +251,7 @@ impl RunRecords<'_> {
         self.count_writes(&mut report);
         self.check_expectations(&mut report);
         self.add_latencies(&mut report);
+        self.add_block_latencies(&mut report);
         report
     }
 
@@ -271,7 +292,11 @@ impl RunRecords<'_> {
             .filter(|(_, record)| record.result.is_miss());
         let failed_cold_proofs = (self.records.iter())
             .filter(|record| matches!(record.cold_proof, Some((StepResult::Unknown, _))));
-        report.failed_proof_count = (failed_proofs.count() + failed_cold_proofs.count()) as u64;
+        let failed_block_reads =
+            (self.block_reads.iter()).filter(|read| read.finished_ms.is_some() && !read.is_proved);
+        report.failed_proof_count = (failed_proofs.count()
+            + failed_cold_proofs.count()
+            + failed_block_reads.count()) as u64;
     }
 
     fn check_expectations(&self, report: &mut Report) {
@@ -385,17 +410,7 @@ impl RunRecords<'_> {
         }
         report.checkpoint_lag_ms = self.summarize_samples(&lags);
         for &(at_ms, until_ms) in &self.fault_intervals_ms {
-            let interval_ms = [(at_ms, until_ms.unwrap_or(u64::MAX))];
-            let summarize_window = |samples: &[Sample]| {
-                let overlapping = samples.iter().filter(|sample| {
-                    has_overlap(
-                        &interval_ms,
-                        sample.start_ms,
-                        sample.start_ms + sample.latency_ms,
-                    )
-                });
-                Distribution::from_samples(overlapping.map(|sample| sample.latency_ms).collect())
-            };
+            let summarize_window = |samples| summarize_overlapping(samples, at_ms, until_ms);
             report.faults.push(FaultWindow {
                 at_ms,
                 until_ms,
@@ -403,9 +418,52 @@ impl RunRecords<'_> {
                 submit_to_proof_ms: summarize_window(&proved_writes),
                 cold_job_ms: summarize_window(&cold_jobs),
                 checkpoint_lag_ms: summarize_window(&lags),
+                ..FaultWindow::default()
             });
         }
     }
+
+    fn list_block_samples(&self, kind: BlockReadKind) -> Vec<Sample> {
+        let create_sample = |read: &BlockRead| {
+            let latency_ms = read.finished_ms.unwrap_or(0).saturating_sub(read.start_ms);
+            Sample {
+                start_ms: read.start_ms.into(),
+                latency_ms: u64::from(latency_ms).max(u64::from(!read.is_proved) * self.timeout_ms),
+            }
+        };
+        let reads = self.block_reads.iter().filter(|read| read.kind == kind);
+        reads.map(create_sample).collect()
+    }
+
+    fn add_block_latencies(&self, report: &mut Report) {
+        let proved_writes = self.list_block_samples(BlockReadKind::AfterWrite);
+        let nonce_reads = self.list_block_samples(BlockReadKind::ByNonce);
+        report.submit_to_block_proof_ms = self.summarize_samples(&proved_writes);
+        report.nonce_read_ms = self.summarize_samples(&nonce_reads);
+        for (start_ms, distribution) in summarize_seconds(&proved_writes) {
+            report.get_second(start_ms).submit_to_block_proof_ms = distribution;
+        }
+        for (start_ms, distribution) in summarize_seconds(&nonce_reads) {
+            report.get_second(start_ms).nonce_read_ms = distribution;
+        }
+        for window in &mut report.faults {
+            [window.submit_to_block_proof_ms, window.nonce_read_ms] =
+                [&proved_writes, &nonce_reads]
+                    .map(|samples| summarize_overlapping(samples, window.at_ms, window.until_ms));
+        }
+    }
+}
+
+fn summarize_overlapping(samples: &[Sample], at_ms: u64, until_ms: Option<u64>) -> Distribution {
+    let interval_ms = [(at_ms, until_ms.unwrap_or(u64::MAX))];
+    let overlapping = (samples.iter()).filter(|sample| {
+        has_overlap(
+            &interval_ms,
+            sample.start_ms,
+            sample.start_ms + sample.latency_ms,
+        )
+    });
+    Distribution::from_samples(overlapping.map(|sample| sample.latency_ms).collect())
 }
 
 /// Returns the outcome of `change` on a receipt to which it has just been applied.
@@ -438,154 +496,4 @@ fn summarize_seconds(samples: &[Sample]) -> impl Iterator<Item = (u64, Distribut
 }
 
 #[cfg(test)]
-mod tests {
-    use vidalia_types::Height;
-
-    use super::*;
-    use crate::{recording::Execution, workload::file::parse_workload};
-
-    fn create_result(outcome: Outcome) -> StepResult {
-        StepResult::Executed(Execution {
-            height: Height(1),
-            index: 0,
-            outcome,
-        })
-    }
-
-    /// Reports the example workload after `mutate` has changed a run with the expected outcomes,
-    /// in which step `i` starts at `1000 i` ms and takes `100 + i` ms.
-    fn build_report(
-        exempt_intervals_ms: &[(u64, u64)],
-        mutate: impl FnOnce(&mut [StepRecord]),
-    ) -> Report {
-        let workload =
-            parse_workload(include_bytes!("../tests/data/workload.jsonl").as_slice()).unwrap();
-        let create_record = |index: StepIndex| {
-            let mut record = StepRecord::default();
-            (record.start_ms, record.finished_ms) = (1_000 * index, 1_001 * index + 100);
-            record.write_start_ms = (index == 11).then_some(9_000);
-            record.result = match workload.find_write(index).map(|(_, write)| write.expected) {
-                Some(Expectation::Outcome(outcome)) => create_result(outcome),
-                Some(Expectation::InvalidSignature) => StepResult::Refused,
-                Some(Expectation::Race(start)) if start == index => {
-                    create_result(Outcome::Committed)
-                }
-                Some(Expectation::Race(_)) => create_result(Outcome::NotHolder),
-                None => StepResult::Proved,
-            };
-            record
-        };
-        let mut records: Vec<_> = (0..14).map(create_record).collect();
-        mutate(&mut records);
-        let (workload, records, history) = (&workload, &records, &History::default());
-        RunRecords {
-            workload,
-            records,
-            history,
-            exempt_intervals_ms,
-            fault_intervals_ms: vec![(4_050, Some(5_500)), (10_000, None)],
-            timeout_ms: 20_000,
-        }
-        .build_report()
-    }
-
-    #[test]
-    fn compute_nearest_rank_percentiles() {
-        let actual = Distribution::from_samples((1..=2_001).rev().collect());
-        assert_eq!(
-            [actual.p50, actual.p90, actual.p99, actual.p999, actual.max],
-            [1_001, 1_801, 1_981, 1_999, 2_001]
-        );
-    }
-
-    #[test]
-    fn count_outcomes_and_measure_proofs_from_their_write() {
-        let report = build_report(&[], |_| {});
-        let counts = [
-            report.submitted_count,
-            report.committed_count,
-            report.rejected_count,
-            report.duplicate_count,
-        ];
-        assert_eq!(counts, [11, 5, 5, 1]);
-        assert!(report.is_success(false));
-        assert_eq!(
-            (report.acknowledgment_ms.p50, report.acknowledgment_ms.p99),
-            (105, 110)
-        );
-        assert_eq!(report.submit_to_proof_ms.max, 2_111);
-        assert_eq!(report.seconds[4].committed_count, 1);
-    }
-
-    #[test]
-    fn end_cold_job_with_its_proof_without_lowering_the_committed_rate() {
-        let build_cold_report = |result| {
-            build_report(&[], |records| {
-                records[4].cold_proof = Some((result, 19_000))
-            })
-        };
-        let report = build_cold_report(StepResult::Proved);
-        assert_eq!(report.cold_job_ms.max, 15_000);
-        assert_eq!(
-            report.committed_per_second,
-            build_report(&[], |_| {}).committed_per_second
-        );
-        let report = build_cold_report(StepResult::Unknown);
-        assert_eq!(
-            (report.cold_job_ms.max, report.failed_proof_count),
-            (20_000, 1)
-        );
-    }
-
-    #[test]
-    fn include_requests_in_flight_at_the_onset_of_a_fault() {
-        let faults = build_report(&[], |_| {}).faults;
-        let acknowledgments = faults[0].acknowledgment_ms;
-        assert_eq!(
-            (
-                acknowledgments.sample_count,
-                acknowledgments.p50,
-                acknowledgments.max
-            ),
-            (2, 104, 105)
-        );
-        assert_eq!(
-            [0, 1].map(|index| faults[index].submit_to_proof_ms.max),
-            [0, 2_111]
-        );
-    }
-
-    #[test]
-    fn detect_each_unexpected_outcome() {
-        for (index, outcome) in [
-            (1, Outcome::VersionConflict),
-            (2, Outcome::Pledged),
-            (3, Outcome::Committed),
-            (4, Outcome::NotHolder),
-            (8, Outcome::NotHolder),
-            (9, Outcome::Committed),
-        ] {
-            let report = build_report(&[], |records| {
-                records[index].result = create_result(outcome)
-            });
-            assert_eq!(report.unexpected_outcome_count, 1, "step {index}");
-        }
-    }
-
-    #[test]
-    fn count_a_miss_as_a_timeout_unless_exempt() {
-        let get_max_ms = |intervals_ms| {
-            let report = build_report(intervals_ms, |records| {
-                records[4].result = StepResult::Unknown
-            });
-            assert_eq!(
-                (report.unknown_count, report.unexpected_outcome_count),
-                (1, 0)
-            );
-            report.acknowledgment_ms.max
-        };
-        assert_eq!(get_max_ms(&[]), 20_000);
-        assert_eq!(get_max_ms(&[(4_500, 4_600)]), 110);
-        assert_eq!(get_max_ms(&[(9_500, 9_600)]), 20_000);
-    }
-}
+mod tests;

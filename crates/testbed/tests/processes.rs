@@ -92,6 +92,8 @@ fn report_and_combine_cold_jobs_apart_from_batches() {
     assert_eq!(report["cold_job_ms"]["sample_count"], 8);
     assert_eq!(report["acknowledgment_ms"]["sample_count"], 192);
     assert_eq!(report["submit_to_proof_ms"]["sample_count"], 10);
+    assert_eq!(report["submit_to_block_proof_ms"]["sample_count"], 10);
+    assert_eq!(report["nonce_read_ms"]["sample_count"], 2);
     assert_eq!(fixture.run_testbed("check history", 0)["write_count"], 200);
     let combined = fixture.run_testbed("combine report.json report.json --report combined.json", 0);
     assert_eq!(combined["cold_job_ms"]["sample_count"], 16);
@@ -171,6 +173,8 @@ fn run_workload_across_a_restart_and_check_both_histories() {
         assert_eq!(counts, [5, 5, 1]);
         assert_eq!(report["submit_to_proof_ms"]["sample_count"], 1);
         assert_eq!(report["proof_ms"]["sample_count"], 3);
+        assert_eq!(report["submit_to_block_proof_ms"]["sample_count"], 1);
+        assert_eq!(report["nonce_read_ms"]["sample_count"], 1);
     }
     assert_eq!(
         fixture.run_testbed("check first second", 0)["write_count"],
@@ -207,6 +211,40 @@ fn commit_every_write_while_an_operator_lies_freezes_and_loses_its_disk() {
         "{}",
         report["operators"]
     );
+}
+
+/// Three of four operators lie to clients and otherwise follow the protocol, so most reads meet one.
+fn run_block_lies(modes: &[&str]) {
+    let fixture = Fixture::new();
+    for mode in modes {
+        let fault =
+            json!({"at_ms": 0, "kind": "lying_to_clients", "mode": mode, "operators": [1, 2, 3]});
+        fixture.write_file("faults.json", json!({"faults": [fault]}));
+        let report =
+            fixture.run_cluster("--rate 200 --seconds 4 --cold-rate 0 --faults faults.json");
+        assert_eq!(report["submit_to_block_proof_ms"]["sample_count"], 40);
+        assert_eq!(report["nonce_read_ms"]["sample_count"], 8);
+        let counter = if *mode == "dropped_nonce" {
+            "hedge_count"
+        } else {
+            "failure_count"
+        };
+        assert!(
+            report["client"][counter].as_u64() > Some(0),
+            "{mode}: {}",
+            report["client"]
+        );
+    }
+}
+
+#[test]
+fn verify_only_fresh_block_proofs_beside_stale_blocks() {
+    run_block_lies(&["stale_block"]);
+}
+
+#[test]
+fn verify_only_fresh_block_proofs_beside_dropped_and_other_nonces() {
+    run_block_lies(&["dropped_nonce", "other_nonce"]);
 }
 
 #[test]

@@ -62,12 +62,29 @@ async fn count_verified_refused_and_invalid_reads() {
     let progress = Progress::start();
     let mut cluster = LocalCluster::open(&plan, build_command, &progress).unwrap();
     let registry = cluster.start_cluster(&progress).await.unwrap();
-    for options in ["", "--batch-size 8 --distribution uniform"] {
+    for options in [
+        "",
+        "--batch-size 8 --distribution uniform",
+        "--block nonce",
+        "--block nonce --batch-size 8",
+    ] {
         let (status, report) = run_reads(directory.path(), options);
         assert_eq!(status, Some(0), "{report}");
         assert_eq!(report["checkpoints"]["verified_count"], 20, "{report}");
         assert_eq!(report["proofs"]["verified_count"], 40, "{report}");
     }
+
+    // No block has results after the last nonce, so the newest one ages.
+    tokio::time::sleep(std::time::Duration::from_millis(
+        vidalia_verify::MAX_BLOCK_AGE_MS,
+    ))
+    .await;
+    let (status, report) = run_reads(directory.path(), "--block recent");
+    assert_eq!(
+        (status, &report["proofs"]["invalid_count"]),
+        (Some(1), &40.into()),
+        "{report}"
+    );
 
     let url = start_faulty_proxy(&registry.operators[0].api_url).await;
     let (status, report) = run_reads(directory.path(), &format!("--url {url}"));

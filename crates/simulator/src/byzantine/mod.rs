@@ -13,9 +13,11 @@ mod lanes;
 mod leader;
 mod messages;
 mod signatures;
+mod stale_block;
 mod steering;
 mod tactic_state;
 
+pub use stale_block::forge_stale_block_proof;
 pub use steering::STEERING_WINDOW_MS;
 
 use std::{

@@ -1,5 +1,6 @@
 //! Checks the five promises against histories. It shares no code with the ledger.
 
+mod freshness;
 mod model;
 mod order;
 mod roots;
@@ -24,6 +25,7 @@ pub fn check_histories(histories: &[History]) -> Vec<Violation> {
     roots::check_roots(histories, &mut violations);
     for history in histories {
         order::check_real_time_order(history, &mut violations);
+        freshness::check_block_proofs(history, &mut violations);
         check_lags(history, &mut violations);
     }
     let list_violations = |(check, descriptions): (Check, Vec<String>)| {

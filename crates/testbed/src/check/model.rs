@@ -7,7 +7,7 @@ use rayon::slice::ParallelSliceMut;
 use vidalia_types::{Height, Outcome, ReceiptId};
 
 use super::violation::{Check, Violations};
-use crate::recording::{Change, History, ProofRecord, ReceiptState, WriteRecord};
+use crate::recording::{Change, History, ReceiptState, WriteRecord};
 
 /// Orders events by receipt, height and index. Unknown writes have no height, and come first.
 type EventKey = (ReceiptId, Option<Height>, u64);
@@ -16,7 +16,7 @@ type EventKey = (ReceiptId, Option<Height>, u64);
 enum Event<'a> {
     UnknownWrite(&'a WriteRecord),
     Write(&'a WriteRecord, Outcome),
-    Proof(&'a ProofRecord),
+    Proof(&'a ReceiptState, Height),
     /// The state that a load started from.
     Start(&'a ReceiptState),
 }
@@ -98,12 +98,13 @@ impl<'a> Model<'a> {
                     violations.add_violation(Check::WriteModel, description);
                 }
             }
-            Event::Proof(proof) => {
-                if !is_possible(&proof.receipt) {
-                    let description = format!("expected one of {states:?}, got {proof:?}");
+            Event::Proof(state, height) => {
+                if !is_possible(state) {
+                    let description =
+                        format!("expected one of {states:?} at height {height}, got {state:?}");
                     violations.add_violation(Check::ProofModel, description);
                 }
-                self.states.push(proof.receipt);
+                self.states.push(*state);
             }
             Event::Start(state) => {
                 // Other clients may have written between two loads.
@@ -139,9 +140,12 @@ pub(super) fn check_receipts(
     }
     for history in histories {
         // Both follow every write of their height. A start state may be newer than a proof.
-        for proof in &history.proofs {
-            let key = (proof.receipt.id, Some(proof.height), u64::MAX - 1);
-            events.push((key, Event::Proof(proof)));
+        let proofs = (history.proofs.iter()).map(|proof| (&proof.receipt, proof.height));
+        let block_proofs =
+            (history.block_proofs.iter()).map(|proof| (&proof.receipt, proof.block.height));
+        for (state, height) in proofs.chain(block_proofs) {
+            let key = (state.id, Some(height), u64::MAX - 1);
+            events.push((key, Event::Proof(state, height)));
         }
         for state in &history.receipts {
             let key = (state.id, Some(history.header.start_height), u64::MAX);

@@ -62,6 +62,9 @@ pub(super) fn check_roots(histories: &[History], violations: &mut Violations) {
             height_roots.push((proof.height, proof.root, Source::Proof));
             period_roots.push((proof.period, proof.root, Source::Proof));
         }
+        for proof in &history.block_proofs {
+            height_roots.push((proof.block.height, proof.block.state_root, Source::Proof));
+        }
         for record in &history.checkpoints {
             checkpoints.push((record.checkpoint, Source::Observer));
         }

@@ -96,6 +96,14 @@ fn create_history() -> History {
             height,
             receipt: create_state(3, 2, None),
         }],
+        // The first follows the pledge, and the second is a read by nonce after its acknowledgment.
+        block_proofs: Vec::from([Some(Height(2)), None].map(|min_height| BlockProofRecord {
+            block: create_block(2),
+            receipt: create_state(2, 2, Some(3)),
+            min_height,
+            has_nonce: min_height.is_none(),
+            sent_ms: 211,
+        })),
         checkpoints: vec![CheckpointRecord {
             checkpoint,
             verified_ms: 2_300,
@@ -190,6 +198,48 @@ fn detect_outcomes_that_break_the_rules() {
     });
     assert_checks(&[Check::WriteModel], |history| {
         history.writes[1].version = 0
+    });
+}
+
+#[test]
+fn detect_block_proof_that_lacks_an_acknowledged_write() {
+    for index in [0, 1] {
+        assert_checks(&[Check::BlockFreshness], |history| {
+            let proof = &mut history.block_proofs[index];
+            (proof.block, proof.receipt) = (history.blocks[0], create_state(1, 2, None));
+        });
+    }
+    // Only a nonce promises the writes of others. That at height 3 is acknowledged at 310 ms.
+    let check_call = |expected: &[Check], index: usize, has_nonce, sent_ms| {
+        assert_checks(expected, |history| {
+            let proof = &mut history.block_proofs[index];
+            (proof.has_nonce, proof.sent_ms) = (has_nonce, sent_ms);
+        })
+    };
+    check_call(&[], 1, true, 310);
+    check_call(&[], 0, false, 311);
+    for (index, has_nonce) in [(1, true), (1, false), (0, true)] {
+        check_call(&[Check::BlockFreshness], index, has_nonce, 311);
+    }
+}
+
+#[test]
+fn detect_old_block_without_a_nonce() {
+    assert_checks(&[], |history| history.block_proofs[0].sent_ms = 2_200);
+    assert_checks(&[Check::BlockFreshness], |history| {
+        history.block_proofs[0].sent_ms = 2_201
+    });
+}
+
+#[test]
+fn detect_false_record_and_root_in_a_block_proof() {
+    assert_checks(&[Check::ProofModel], |history| {
+        history.block_proofs.truncate(1);
+        history.block_proofs[0].block = history.blocks[3];
+        history.proofs.clear();
+    });
+    assert_checks(&[Check::EqualRoots], |history| {
+        history.block_proofs[1].block.state_root.0[0] ^= 1
     });
 }
 

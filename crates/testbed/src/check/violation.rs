@@ -27,6 +27,8 @@ pub enum Check {
     PeriodContent,
     /// Proved receipts equal the model's.
     ProofModel,
+    /// A block proof includes the write that it follows; with a nonce, every earlier acknowledged write.
+    BlockFreshness,
     CheckpointLag,
 }
 
@@ -36,7 +38,10 @@ impl Check {
             Self::OneOutcome | Self::RequestValidity | Self::RealTimeOrder | Self::WriteModel => 1,
             Self::EqualRoots => 2,
             Self::OneRootPerPeriod => 3,
-            Self::GroupSignature | Self::PeriodContent | Self::ProofModel => 4,
+            Self::GroupSignature
+            | Self::PeriodContent
+            | Self::ProofModel
+            | Self::BlockFreshness => 4,
             Self::CheckpointLag => 5,
         }
     }

@@ -1,16 +1,14 @@
 //! Cold jobs: a new client, with no connection and no memory of failures, reads a receipt's version,
-//! transfers it, and verifies the acknowledgment and a proof of the result.
+//! transfers it, and verifies the acknowledgment and a block proof of the result.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Duration};
 
 use vidalia_client::{
-    Client, ClientOptions, ConfigurationError, ProofTarget, ReadError, SignedRequest, SubmitResult,
+    Client, ClientOptions, ConfigurationError, ReadError, SignedRequest, SubmitResult,
+    VerifiedBlockProof,
 };
 use vidalia_crypto::derive_test_account_key;
-use vidalia_types::{AccountId, Operation, ReceiptId, ReceiptProof, api::RegistryFile};
+use vidalia_types::{AccountId, Operation, ReceiptId, api::RegistryFile};
 
 #[derive(Clone)]
 pub struct ColdClientSettings {
@@ -22,9 +20,8 @@ pub struct ColdJobResult {
     /// The last request, unless the job failed before it signed one.
     pub request: Option<SignedRequest>,
     pub acknowledgment: SubmitResult,
-    pub acknowledged_at: Instant,
     /// `None` without an acknowledgment.
-    pub proof: Option<Result<ReceiptProof, ReadError>>,
+    pub proof: Option<Result<VerifiedBlockProof, ReadError>>,
 }
 
 impl ColdClientSettings {
@@ -52,21 +49,14 @@ impl ColdClientSettings {
         let (key, mut request) = (derive_test_account_key(account), None);
         let build_operation = |receipt| Operation::Transfer { receipt, to };
         let record_request = |signed: &SignedRequest| request = Some(signed.clone());
-        let acknowledgment = client
-            .write_observed_receipt(&key, account, id, build_operation, record_request)
-            .await;
-        let acknowledged_at = Instant::now();
-        let proof = match acknowledgment
-            .as_ref()
-            .map(ProofTarget::from_acknowledgment)
-        {
-            Ok(target) => Some(client.fetch_proof(id, target).await),
-            Err(_) => None,
+        let write = client.write_proved_receipt(&key, account, id, build_operation, record_request);
+        let (acknowledgment, proof) = match write.await {
+            Ok((acknowledgment, proof)) => (Ok(acknowledgment), Some(proof)),
+            Err(error) => (Err(error), None),
         };
         Ok(ColdJobResult {
             request,
             acknowledgment,
-            acknowledged_at,
             proof,
         })
     }

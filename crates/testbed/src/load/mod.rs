@@ -1,5 +1,6 @@
 //! Drives a running cluster through its public API.
 
+pub mod block_reads;
 pub mod clock;
 pub mod cold_job;
 mod faults;
@@ -112,7 +113,7 @@ pub async fn run_load<F: Future<Output = ()>>(
     let observer = tokio::spawn(observe_checkpoints(client.clone(), clock, duration_ms));
     let cpu_timer = CpuTimer::start();
     let scheduler = Scheduler::new(&client, cold, &workload, signer, clock, &mut history);
-    let records = scheduler.run_steps(options.sending).await;
+    let (records, block_reads) = scheduler.run_steps(options.sending).await;
     let driver_cpu_seconds = cpu_timer.get_elapsed_seconds();
     history.checkpoints = observer.await?;
     faults_ended.await;
@@ -124,6 +125,7 @@ pub async fn run_load<F: Future<Output = ()>>(
     let run = RunRecords {
         workload: &workload,
         records: &records,
+        block_reads: &block_reads,
         history: &history,
         exempt_intervals_ms: &plan.latency_exempt_intervals_ms,
         fault_intervals_ms: (plan.faults.iter())

@@ -1,5 +1,5 @@
 //! The open-loop scheduler. At each tick it sends every step that is due, in one batch per
-//! operator, whatever is still in flight.
+//! operator, whatever is still in flight. A block proof waits for no tick.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,16 +11,27 @@ use tokio::{
     time::MissedTickBehavior,
 };
 use vidalia_client::{Client, ProofTarget, SignedRequest, SubmitError, SubmitResult};
-use vidalia_types::{Outcome, Period, ReceiptId, RequestId, api::MAX_PROOF_RECEIPTS};
+use vidalia_types::{
+    BlockDigest, Height, Outcome, Period, ReceiptId, RequestId, api::MAX_PROOF_RECEIPTS,
+};
 
-use super::{clock::LoadClock, cold_job::ColdClientSettings, signer::WorkloadSigner};
+use super::{
+    block_reads::{BlockRead, BlockReadKind, BlockReader},
+    clock::LoadClock,
+    cold_job::ColdClientSettings,
+    signer::WorkloadSigner,
+};
 use crate::{
-    recording::{BlockRecord, Change, Execution, History, ProofRecord, WriteRecord},
+    recording::{
+        BlockProofRecord, BlockRecord, Change, Execution, History, ProofRecord, WriteRecord,
+    },
     workload::{Action, Expectation, StepIndex, Workload, Write},
 };
 
 /// A proof whose required period ended longer ago than this asks for the latest checkpoint.
 const MAX_TARGET_AGE_MS: u64 = 6_000;
+/// Of the proofs that follow no write.
+const PROOFS_PER_NONCE_READ: u64 = 10;
 
 #[derive(Clone, Copy)]
 pub struct SendOptions {
@@ -55,6 +66,8 @@ pub struct StepRecord {
     pub write_start_ms: Option<u32>,
     /// The first period with the effects of its dependencies and, once it has ended, its own.
     period: Period,
+    /// The same for heights.
+    height: Height,
     is_blocked: bool,
     /// An earlier request for this write has an unknown outcome, and may have applied it.
     pub is_renewed: bool,
@@ -68,11 +81,11 @@ enum Answer {
         request_id: RequestId,
         expires_at_ms: u64,
         result: StepResult,
-        block: Option<BlockRecord>,
+        block: Option<BlockDigest>,
     },
     Proof(Option<ProofRecord>),
     /// Precedes the `Write` of a cold job.
-    ColdProof(Option<ProofRecord>),
+    ColdProof(Option<BlockProofRecord>),
     /// A cold job failed before it signed a request.
     Unsigned,
 }
@@ -108,6 +121,8 @@ pub struct Scheduler<'a> {
     cold_clients: ColdClientSettings,
     /// When the next cold job is due, in microseconds.
     next_cold_job_us: u64,
+    /// Until then, a write with an unknown outcome is repeated.
+    renewal_end_ms: Option<u32>,
     workload: &'a Workload,
     signer: WorkloadSigner<'a>,
     clock: LoadClock,
@@ -122,6 +137,11 @@ pub struct Scheduler<'a> {
     /// Proofs wait here until their period ends, so that they share calls.
     waiting_proofs: BTreeMap<ProofGroup, Vec<StepIndex>>,
     blocks: BTreeSet<BlockRecord>,
+    block_reader: BlockReader,
+    /// The part of `Workload::nonce_reads` that is not due yet.
+    nonce_reads: &'a [StepIndex],
+    /// The ready proofs so far that follow no write.
+    separate_proof_count: u64,
     /// Holds at most one entry for each step.
     sender: UnboundedSender<Completion>,
     receiver: UnboundedReceiver<Completion>,
@@ -146,6 +166,7 @@ impl<'a> Scheduler<'a> {
             client,
             cold_clients,
             next_cold_job_us: 0,
+            renewal_end_ms: None,
             workload,
             signer,
             clock,
@@ -157,47 +178,114 @@ impl<'a> Scheduler<'a> {
             ready: Vec::new(),
             waiting_proofs: BTreeMap::new(),
             blocks: BTreeSet::new(),
+            block_reader: BlockReader::new(client.clone(), clock),
+            nonce_reads: &workload.nonce_reads,
+            separate_proof_count: 0,
             sender,
             receiver,
         }
     }
 
     /// Runs every step, adds what was sent and received to the history, and returns the records.
-    pub async fn run_steps(mut self, options: SendOptions) -> Vec<StepRecord> {
+    pub async fn run_steps(mut self, options: SendOptions) -> (Vec<StepRecord>, Vec<BlockRead>) {
         let batch_interval = options.batch_interval;
-        let renewal_end_ms = options.renews_expired.then_some(self.workload.duration_ms);
+        self.renewal_end_ms = options.renews_expired.then_some(self.workload.duration_ms);
         let mut ticks = tokio::time::interval_at(self.clock.get_instant(0), batch_interval);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let mut completions = Vec::new();
         while self.finished_count < self.records.len() {
-            ticks.tick().await;
-            while let Ok(completion) = self.receiver.try_recv() {
-                self.handle_completion(completion, renewal_end_ms);
-            }
-            let now_ms = self.clock.get_elapsed_ms();
-            while (self.workload.steps.get(self.due_count)).is_some_and(|step| step.at_ms <= now_ms)
-            {
-                if self.dependency_counts[self.due_count] == 0 {
-                    self.ready.push(self.due_count as StepIndex);
+            tokio::select! {
+                biased;
+                _ = ticks.tick() => {
+                    while let Ok(completion) = self.receiver.try_recv() {
+                        self.handle_completion(completion);
+                    }
+                    let now_ms = self.clock.get_elapsed_ms();
+                    self.queue_due_steps(now_ms);
+                    self.send_ready_steps(now_ms, options.cold_rate);
+                    self.send_waiting_proofs(now_ms, batch_interval);
                 }
-                self.due_count += 1;
+                _ = self.receiver.recv_many(&mut completions, usize::MAX) => {
+                    completions.drain(..).for_each(|completion| self.handle_completion(completion));
+                }
             }
-            self.send_ready_steps(now_ms, renewal_end_ms, options.cold_rate);
-            self.send_waiting_proofs(now_ms, batch_interval);
+            self.block_reader.send_queued_reads();
         }
+        let (block_reads, block_proofs) = self.block_reader.finish_reads().await;
+        self.history.block_proofs.extend(block_proofs);
         self.history.blocks.extend(self.blocks);
-        self.records
+        (self.records, block_reads)
     }
 
-    fn send_ready_steps(&mut self, now_ms: u32, renewal_end_ms: Option<u32>, cold_rate: u32) {
+    fn queue_due_steps(&mut self, now_ms: u32) {
+        let steps = &self.workload.steps;
+        while (steps.get(self.due_count)).is_some_and(|step| step.at_ms <= now_ms) {
+            if self.dependency_counts[self.due_count] == 0 {
+                self.queue_step(self.due_count as StepIndex, now_ms);
+            }
+            self.due_count += 1;
+        }
+        let due_count =
+            (self.nonce_reads).partition_point(|index| (*index as usize) < self.due_count);
+        for index in self.nonce_reads.split_off(..due_count).unwrap_or_default() {
+            let step = &steps[*index as usize];
+            let read = BlockRead::new(BlockReadKind::ByNonce, step.at_ms);
+            (self.block_reader).queue_read(read, step.receipt, (self.draw_operator(), None));
+        }
+    }
+
+    fn draw_operator(&self) -> usize {
+        rand::random_range(0..self.client.get_operator_count())
+    }
+
+    /// The backlog of a renewing load has no bound, so it is not drained.
+    fn is_blocked(&self, index: StepIndex, now_ms: u32) -> bool {
+        self.records[index as usize].is_blocked
+            || self.renewal_end_ms.is_some_and(|end_ms| now_ms > end_ms)
+    }
+
+    /// Makes the step at `index` ready for the next tick, and queues its block proof if it has one.
+    fn queue_step(&mut self, index: StepIndex, now_ms: u32) {
+        self.ready.push(index);
+        let (step, record) = (
+            self.workload.steps[index as usize],
+            self.records[index as usize],
+        );
+        let (read, min_height) = match (step.action, record.write_start_ms) {
+            (Action::Write(_) | Action::Duplicate(_), _) => return,
+            (Action::Prove { .. }, Some(start_ms)) => (
+                BlockRead::new(BlockReadKind::AfterWrite, start_ms),
+                Some(record.height),
+            ),
+            (Action::Prove { .. }, None) => {
+                self.separate_proof_count += 1;
+                if self.separate_proof_count % PROOFS_PER_NONCE_READ != 1 {
+                    return;
+                }
+                (
+                    BlockRead::new(BlockReadKind::ByNonce, record.start_ms),
+                    None,
+                )
+            }
+        };
+        match self.is_blocked(index, now_ms) {
+            true => self.block_reader.record_blocked_read(read),
+            false => (self.block_reader).queue_read(
+                read,
+                step.receipt,
+                (self.draw_operator(), min_height),
+            ),
+        }
+    }
+
+    fn send_ready_steps(&mut self, now_ms: u32, cold_rate: u32) {
         let operator_count = self.client.get_operator_count();
         let mut batches = vec![Vec::new(); operator_count];
         while let Some(index) = self.ready.pop() {
             let step = &self.workload.steps[index as usize];
             let operator = step.operator as usize % operator_count;
-            let record = &mut self.records[index as usize];
-            record.sent_ms = now_ms;
-            // The backlog of a renewing load has no bound, so it is not drained.
-            if record.is_blocked || renewal_end_ms.is_some_and(|end_ms| now_ms > end_ms) {
+            self.records[index as usize].sent_ms = now_ms;
+            if self.is_blocked(index, now_ms) {
                 self.finish_step(index, now_ms, StepResult::Blocked);
             } else if let Action::Prove { sweep_start } = step.action {
                 let period = self.records[sweep_start.unwrap_or(index) as usize].period;
@@ -247,21 +335,21 @@ impl<'a> Scheduler<'a> {
         self.next_cold_job_us = self.next_cold_job_us.max(at_us.saturating_sub(1_000_000))
             + 1_000_000 / u64::from(rate);
         let (clients, clock, sender) = (self.cold_clients.clone(), self.clock, self.sender.clone());
+        let sent_ms = clock.get_unix_ms(record.sent_ms);
         tokio::spawn(async move {
             let job = clients.run_job(signer, step.receipt, to).await;
             let job = job.expect("the driver's own client has the same registry file");
-            let proof = Answer::ColdProof(
-                job.proof
-                    .and_then(Result::ok)
-                    .as_ref()
-                    .map(ProofRecord::from),
-            );
+            let acknowledgment = job.acknowledgment.as_ref().ok();
+            let min_height =
+                acknowledgment.map(|acknowledgment| acknowledgment.block.record.height);
+            let proof = Answer::ColdProof(job.proof.and_then(|proof| {
+                BlockProofRecord::iterate_records(&proof.ok()?, min_height, sent_ms).next()
+            }));
             let write = job.request.map_or(Answer::Unsigned, |request| {
                 Answer::from_submission(&request, &job.acknowledgment)
             });
-            let proof_duration_ms = job.acknowledged_at.elapsed().as_millis() as u32;
-            let now_ms = clock.get_elapsed_ms();
-            for (answer, finished_ms) in [(proof, now_ms), (write, now_ms - proof_duration_ms)] {
+            let finished_ms = clock.get_elapsed_ms();
+            for answer in [proof, write] {
                 let _ = sender.send(Completion {
                     index,
                     finished_ms,
@@ -337,7 +425,7 @@ impl<'a> Scheduler<'a> {
         });
     }
 
-    fn handle_completion(&mut self, completion: Completion, renewal_end_ms: Option<u32>) {
+    fn handle_completion(&mut self, completion: Completion) {
         let Completion {
             index,
             finished_ms,
@@ -349,7 +437,7 @@ impl<'a> Scheduler<'a> {
             Answer::ColdProof(proof) => {
                 let result = proof.map_or(StepResult::Unknown, |_| StepResult::Proved);
                 record.cold_proof = Some((result, finished_ms));
-                return self.history.proofs.extend(proof);
+                return self.history.block_proofs.extend(proof);
             }
             Answer::Proof(Some(proof)) => {
                 record.period = proof.period;
@@ -363,8 +451,11 @@ impl<'a> Scheduler<'a> {
                 block,
             } => {
                 if let Some(block) = block {
-                    record.period = Period::from_timestamp(block.timestamp_ms);
-                    self.blocks.insert(block);
+                    record.period = Period::from_timestamp(block.record.timestamp_ms);
+                    record.height = block.record.height;
+                    if self.blocks.insert((&block).into()) {
+                        self.block_reader.record_block(block.record);
+                    }
                 }
                 let (_, write) = self
                     .workload
@@ -383,7 +474,9 @@ impl<'a> Scheduler<'a> {
                     execution: result.get_execution(),
                 });
                 if result == StepResult::Unknown
-                    && renewal_end_ms.is_some_and(|end_ms| finished_ms < end_ms)
+                    && self
+                        .renewal_end_ms
+                        .is_some_and(|end_ms| finished_ms < end_ms)
                 {
                     record.is_renewed = true;
                     return self.ready.push(index);
@@ -404,6 +497,7 @@ impl<'a> Scheduler<'a> {
             let later_index = dependency.later as usize;
             let later = &mut self.records[later_index];
             later.period = later.period.max(earlier.period);
+            later.height = later.height.max(earlier.height);
             later.is_blocked |= result.is_miss();
             if dependency.is_explicit {
                 later.start_ms = later.start_ms.max(finished_ms);
@@ -416,7 +510,7 @@ impl<'a> Scheduler<'a> {
             }
             self.dependency_counts[later_index] -= 1;
             if self.dependency_counts[later_index] == 0 && later_index < self.due_count {
-                self.ready.push(dependency.later);
+                self.queue_step(dependency.later, finished_ms);
             }
         }
     }
@@ -436,28 +530,15 @@ impl StepResult {
     }
 }
 
-fn summarize_result(result: &SubmitResult) -> (StepResult, Option<BlockRecord>) {
+fn summarize_result(result: &SubmitResult) -> (StepResult, Option<BlockDigest>) {
     match result {
         Ok(acknowledgment) => {
-            let (record, state_root) = (
-                &acknowledgment.block.record,
-                acknowledgment.block.state_root,
-            );
-            let (height, timestamp_ms) = (record.height, record.timestamp_ms);
-            let (index, outcome) = (acknowledgment.index, acknowledgment.result.outcome);
-            let block = BlockRecord {
-                height,
-                timestamp_ms,
-                state_root,
+            let execution = Execution {
+                height: acknowledgment.block.record.height,
+                index: acknowledgment.index,
+                outcome: acknowledgment.result.outcome,
             };
-            (
-                StepResult::Executed(Execution {
-                    height,
-                    index,
-                    outcome,
-                }),
-                Some(block),
-            )
+            (StepResult::Executed(execution), Some(acknowledgment.block))
         }
         Err(SubmitError::Refused(_)) => (StepResult::Refused, None),
         Err(_) => (StepResult::Unknown, None),

@@ -1,33 +1,40 @@
 //! The fault `lying_to_clients`: false answers around an honest HTTP API.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::{
+    convert::Infallible,
+    sync::atomic::{AtomicUsize, Ordering},
+    time::Duration,
+};
 
 use axum::{
     Json, Router,
     body::{Body, Bytes, to_bytes},
-    extract::Request,
+    extract::{Query, Request},
     http::{Method, header, request::Parts},
     response::{IntoResponse, Response},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures_util::FutureExt;
 use serde::{Serialize, de::DeserializeOwned};
 use tower::ServiceExt;
 use vidalia_client::get_unix_ms;
 use vidalia_crypto::curve::G1;
 use vidalia_node::http::ApiError;
-use vidalia_simulator::ApiForgery;
+use vidalia_replica::Frontend;
+use vidalia_simulator::{ApiForgery, forge_stale_block_proof};
 use vidalia_types::{
-    AccountId, Acknowledgment, BlockDigest, BlockHash, BlockRecord, BlsSignature, Height, Outcome,
-    Period, RawRequest, ReceiptId, ReceiptProof, RegistryId, RequestBody, RequestResult, StateRoot,
-    TreeHead,
+    AccountId, Acknowledgment, BlockDigest, BlockHash, BlockRecord, BlsSignature, Height, Nonce,
+    Outcome, Period, RawRequest, ReceiptId, ReceiptProof, RegistryId, RequestBody, RequestResult,
+    StateRoot, TreeHead,
     api::{
-        BINARY_CONTENT_TYPE, BatchRequest, BatchResponse, ErrorCode, MAX_WAIT_MS, ProofsResponse,
-        ReceiptsRequest, RequestStatus, SubmitRequest,
+        BINARY_CONTENT_TYPE, BatchRequest, BatchResponse, BlockProofQuery, DEFAULT_SUBMIT_WAIT_MS,
+        ErrorCode, MAX_WAIT_MS, ProofsResponse, ReceiptsRequest, RequestStatus, SubmitRequest,
     },
     decode, encode, hash_leaf,
     limits::{FORMAT_VERSION, PERIOD_MS, PROOF_PERIOD_COUNT},
     split_payload,
 };
+use vidalia_verify::BlockProof;
 
 const MAX_BUFFERED_BYTES: usize = 16 * 1024 * 1024;
 /// The oldest state that an operator can prove, with a margin for the lag of checkpoints.
@@ -42,6 +49,7 @@ const FALSE_REFUSALS: [ErrorCode; 4] = [
 /// One HTTP request with its whole body, and the honest API that would answer it.
 struct Call {
     api: Router,
+    frontend: Option<Frontend>,
     parts: Parts,
     body: Bytes,
 }
@@ -49,6 +57,7 @@ struct Call {
 /// Answers `request` with `forgery`. A route that `forgery` does not concern gets the answer of `api`.
 pub async fn answer_with_forgery(
     api: Router,
+    frontend: Option<Frontend>,
     registry_id: RegistryId,
     forgery: ApiForgery,
     request: Request,
@@ -57,9 +66,14 @@ pub async fn answer_with_forgery(
     let Ok(body) = to_bytes(body, MAX_BUFFERED_BYTES).await else {
         return ApiError::new(ErrorCode::TooLarge, "cannot read the body").into_response();
     };
-    let response = Call { api, parts, body }
-        .forge_response(registry_id, forgery)
-        .await;
+    let response = Call {
+        api,
+        frontend,
+        parts,
+        body,
+    }
+    .forge_response(registry_id, forgery)
+    .await;
     response.unwrap_or_else(|| ApiError::from_malformed("malformed request").into_response())
 }
 
@@ -78,7 +92,7 @@ impl Call {
             // The status stays true, so that the testbed can observe the operator.
             (_, ["status"] | []) => {}
             (ApiForgery::NoResponse, _) => {
-                tokio::time::sleep(std::time::Duration::from_millis(MAX_WAIT_MS)).await;
+                tokio::time::sleep(Duration::from_millis(MAX_WAIT_MS)).await;
                 return Some(ApiError::new(ErrorCode::NotReady, "no answer").into_response());
             }
             (ApiForgery::AcknowledgeAndDrop, _) if is_submission => {
@@ -104,17 +118,17 @@ impl Call {
                     .parse()
                     .ok()?;
             }
-            (ApiForgery::OtherReceipt, ["proofs"]) => {
+            (ApiForgery::OtherReceipt, ["proofs"] | ["proofs", "block"]) => {
                 let mut request: ReceiptsRequest = self.parse_body(&self.body)?;
                 request.receipts.iter_mut().for_each(replace_receipt);
                 self.body = self.encode_body(&request)?.into();
                 self.parts.headers.remove(header::CONTENT_LENGTH);
             }
-            (ApiForgery::OtherReceipt, ["receipts", id, "proof"]) => {
+            (ApiForgery::OtherReceipt, ["receipts", id, route @ ("proof" | "block-proof")]) => {
                 let mut id = id.parse().ok()?;
                 replace_receipt(&mut id);
                 let query = self.parts.uri.query().unwrap_or_default();
-                self.parts.uri = format!("/v1/receipts/{id}/proof?{query}").parse().ok()?;
+                self.parts.uri = format!("/v1/receipts/{id}/{route}?{query}").parse().ok()?;
             }
             (ApiForgery::AlteredHolder, ["proofs"]) => {
                 let alter = |response: &mut ProofsResponse| {
@@ -125,9 +139,63 @@ impl Call {
             (ApiForgery::AlteredHolder, ["receipts", _, "proof"]) => {
                 return self.alter_response(alter_holder).await;
             }
+            (_, ["proofs", "block"]) => return self.forge_block_proof(forgery, None).await,
+            (_, ["receipts", id, "block-proof"]) => {
+                return self
+                    .forge_block_proof(forgery, Some(id.parse().ok()?))
+                    .await;
+            }
             _ => {}
         }
         Some(self.call_api().await)
+    }
+
+    /// Answers a read of the block proof of receipt `id`, or else of the receipts in the body.
+    async fn forge_block_proof(
+        mut self,
+        forgery: ApiForgery,
+        id: Option<ReceiptId>,
+    ) -> Option<Response> {
+        let Query::<BlockProofQuery>(query) = Query::try_from_uri(&self.parts.uri).ok()?;
+        match (forgery, query.nonce) {
+            (ApiForgery::StaleProof { age_ms } | ApiForgery::StaleBlock { age_ms }, _) => {
+                let ids = match id {
+                    Some(id) => vec![id],
+                    None => self.parse_body::<ReceiptsRequest>(&self.body)?.receipts,
+                };
+                let (frontend, period) = (self.frontend.take()?, get_stale_period(age_ms));
+                let forge_proof = move || forge_stale_block_proof(&frontend, &ids, period);
+                let proof = tokio::task::spawn_blocking(forge_proof).await.ok()?;
+                Some(self.encode_body(&proof)?.into_response())
+            }
+            (ApiForgery::DroppedNonce, Some(_)) => {
+                let wait_ms = query
+                    .wait_ms
+                    .unwrap_or(DEFAULT_SUBMIT_WAIT_MS)
+                    .min(MAX_WAIT_MS);
+                let pending = self.encode_body(&None::<BlockProof>)?;
+                // The head leaves at once, as an honest one does.
+                let body = tokio::time::sleep(Duration::from_millis(wait_ms))
+                    .map(|()| Ok::<_, Infallible>(pending));
+                Some(Body::from_stream(body.into_stream()).into_response())
+            }
+            (ApiForgery::OtherNonce, Some(nonce)) => {
+                let other = Nonce(nonce.0.map(|byte| !byte));
+                self.parts.uri = format!("{}?nonce={other}", self.parts.uri.path())
+                    .parse()
+                    .ok()?;
+                Some(self.call_api().await)
+            }
+            (ApiForgery::AlteredHolder, _) => {
+                let alter = |proof: &mut Option<BlockProof>| {
+                    let pages = proof.iter_mut().flat_map(|proof| &mut proof.pages);
+                    (pages.flat_map(|page| &mut page.receipts))
+                        .for_each(|receipt| receipt.holder.0 ^= 1)
+                };
+                self.alter_response(alter).await
+            }
+            _ => Some(self.call_api().await),
+        }
     }
 
     async fn call_api(&self) -> Response {
@@ -264,6 +332,7 @@ mod tests {
         let request = request.body(body.into()).unwrap();
         let response = answer_with_forgery(
             Router::new().fallback(echo),
+            None,
             RegistryId::default(),
             forgery,
             request,
@@ -299,6 +368,16 @@ mod tests {
         let result =
             verify_acknowledgment(&GroupKey::parse(&group_key).unwrap(), acknowledgment, &id);
         assert_eq!(result, Err(VerifyError::InvalidSignature));
+    }
+
+    #[tokio::test]
+    async fn order_another_nonce_or_none() {
+        let [nonce, other] = [0x0f, 0xf0].map(|byte| Nonce([byte; 32]));
+        let uri = format!("/v1/proofs/block?nonce={nonce}&wait_ms=1");
+        let answer = call_faulty_api(ApiForgery::OtherNonce, &uri, Vec::new()).await;
+        assert_eq!(answer, format!("/v1/proofs/block?nonce={other}"));
+        let answer = call_faulty_api(ApiForgery::DroppedNonce, &uri, Vec::new()).await;
+        assert_eq!(decode::<Option<BlockProof>>(&answer).unwrap(), None);
     }
 
     #[tokio::test]

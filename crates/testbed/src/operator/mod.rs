@@ -24,7 +24,7 @@ use tower::ServiceExt;
 use vidalia_cli::{logging::initialize_logging, output::Output};
 use vidalia_client::get_unix_ms;
 use vidalia_node::{config::Config, run_node};
-use vidalia_replica::{Core, Environment, Replica};
+use vidalia_replica::{Core, Environment, Frontend, Replica};
 use vidalia_simulator::{ApiForgery, ByzantineCore, FaultKind, FaultPlan, FaultReport};
 use vidalia_system::files::read_json;
 use vidalia_types::{Genesis, OperatorId, RegistryId};
@@ -44,6 +44,7 @@ struct FaultState {
     plan: Arc<FaultPlan>,
     load_start_unix_ms: Arc<OnceLock<u64>>,
     report: OnceLock<FaultReport>,
+    frontend: OnceLock<Frontend>,
     view_log: ViewLog,
 }
 
@@ -104,7 +105,14 @@ async fn answer_request(
     }
     match state.find_active_forgery() {
         Some(forgery) => {
-            forgery::answer_with_forgery(api, state.registry_id, forgery, request).await
+            forgery::answer_with_forgery(
+                api,
+                state.frontend.get().cloned(),
+                state.registry_id,
+                forgery,
+                request,
+            )
+            .await
         }
         None => api
             .oneshot(request)
@@ -174,6 +182,7 @@ pub fn run_operator(arguments: &NodeArguments, output: Output) -> Result<()> {
                 .unwrap_or_default(),
         ),
         report: OnceLock::new(),
+        frontend: OnceLock::new(),
         view_log: ViewLog::default(),
     });
     let core_state = state.clone();
@@ -189,6 +198,7 @@ pub fn run_operator(arguments: &NodeArguments, output: Output) -> Result<()> {
         );
         let core = ByzantineCore::open(environment, now, plan, start_ms)?;
         core_state.report.get_or_init(|| core.get_report());
+        core_state.frontend.get_or_init(|| core.get_frontend());
         core_state.view_log.start_recording(core.get_frontend());
         Ok(core)
     };

@@ -18,7 +18,7 @@ use vidalia_system::files::{FileError, read_json};
 use vidalia_types::{ReceiptId, api::MAX_PROOF_RECEIPTS};
 
 use self::{
-    reader::{Call, Reader},
+    reader::{BlockRule, Call, Reader},
     report::{ReadReport, Tally},
 };
 use crate::{load::clock::LoadClock, usage::CpuTimer, workload::generator::draw_hot_index};
@@ -63,6 +63,9 @@ pub struct ReadArguments {
     /// Ask for proofs that wait for the next checkpoint, as the clients do by default.
     #[arg(long)]
     live: bool,
+    /// Ask for block proofs with this rule of freshness.
+    #[arg(long, value_enum, value_name = "RULE", conflicts_with = "live")]
+    block: Option<BlockRule>,
     /// Most connections to each server; each stands for one verifier.
     #[arg(long, value_name = "N", default_value_t = 2_048, value_parser = value_parser!(u16).range(1..))]
     connections: u16,
@@ -112,11 +115,17 @@ async fn apply_load(reader: Arc<Reader>, arguments: ReadArguments) -> Result<Rea
         IdDistribution::Skewed if rng.random() => ReceiptId(draw_hot_index(rng, receipt_count)),
         _ => ReceiptId(rng.random_range(0..receipt_count)),
     };
-    let draw_proofs = |rng: &mut ChaCha8Rng| Call::Proofs {
-        ids: (0..arguments.batch_size)
+    let draw_proofs = |rng: &mut ChaCha8Rng| {
+        let ids = (0..arguments.batch_size)
             .map(|_| draw_receipt(rng))
-            .collect(),
-        is_live: arguments.live,
+            .collect();
+        match arguments.block {
+            Some(rule) => Call::BlockProof { ids, rule },
+            None => Call::Proofs {
+                ids,
+                is_live: arguments.live,
+            },
+        }
     };
     let timer = CpuTimer::start();
     let (checkpoints, proofs) = tokio::join!(

@@ -7,18 +7,34 @@ use reqwest::{RequestBuilder, StatusCode, Url, header};
 use tokio::{sync::Semaphore, time::timeout};
 use vidalia_client::get_unix_ms;
 use vidalia_types::{
-    Checkpoint, ReceiptId, ReceiptProof,
+    Checkpoint, Height, Nonce, ReceiptId, ReceiptProof,
     api::{BINARY_CONTENT_TYPE, ProofsResponse, ReceiptsRequest, RegistryFile},
     decode, encode,
 };
-use vidalia_verify::{Expectation, Freshness, GroupKey, Verifier};
+use vidalia_verify::{BlockFreshness, BlockProof, Expectation, Freshness, GroupKey, Verifier};
 
 const LIVE_PROOF_QUERY: &str = "?max_age_ms=0&wait_ms=5000";
 const SETUP_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// The freshness that a block proof must have.
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum BlockRule {
+    /// A new nonce for each call.
+    Nonce,
+    /// The newest block, at most 2 s old. The registry must take writes meanwhile.
+    Recent,
+}
+
 pub enum Call {
     Checkpoint,
-    Proofs { ids: Vec<ReceiptId>, is_live: bool },
+    Proofs {
+        ids: Vec<ReceiptId>,
+        is_live: bool,
+    },
+    BlockProof {
+        ids: Vec<ReceiptId>,
+        rule: BlockRule,
+    },
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -115,6 +131,7 @@ impl Reader {
         let _permit = permit.map_err(|_| CallError::Unsent)?;
         let fetch_answer = async {
             match call {
+                Call::BlockProof { ids, rule } => self.fetch_block_proof(server, ids, *rule).await,
                 Call::Checkpoint => self.fetch_checkpoint(server).await,
                 Call::Proofs { ids, is_live } => {
                     self.fetch_proofs(server, ids, *is_live).await.map(drop)
@@ -148,10 +165,7 @@ impl Reader {
             let body = fetch_body(self.http.get(url)).await?;
             vec![serde_json::from_slice(&body).map_err(CallError::from_invalid)?]
         } else {
-            let receipts = ids.to_vec();
-            let request = (self.http.post(format!("{}/v1/proofs{query}", server.url)))
-                .header(header::CONTENT_TYPE, BINARY_CONTENT_TYPE)
-                .body(encode(&ReceiptsRequest { receipts }));
+            let request = self.build_post(format!("{}/v1/proofs{query}", server.url), ids);
             let response = decode::<ProofsResponse>(&fetch_body(request).await?);
             response.map_err(CallError::from_invalid)?.proofs
         };
@@ -165,6 +179,40 @@ impl Reader {
             result.map_err(CallError::from_invalid)?;
         }
         Ok(proofs)
+    }
+
+    fn build_post(&self, url: String, ids: &[ReceiptId]) -> RequestBuilder {
+        let receipts = ids.to_vec();
+        (self.http.post(url))
+            .header(header::CONTENT_TYPE, BINARY_CONTENT_TYPE)
+            .body(encode(&ReceiptsRequest { receipts }))
+    }
+
+    async fn fetch_block_proof(
+        &self,
+        server: &Server,
+        ids: &[ReceiptId],
+        rule: BlockRule,
+    ) -> Result<(), CallError> {
+        let nonce = matches!(rule, BlockRule::Nonce).then(|| Nonce(rand::random()));
+        let query = nonce.map_or(String::new(), |nonce| format!("?nonce={nonce}"));
+        let proof: BlockProof = if let [id] = ids {
+            let url = format!("{}/v1/receipts/{id}/block-proof{query}", server.url);
+            let body = fetch_body(self.http.get(url)).await?;
+            serde_json::from_slice(&body).map_err(CallError::from_invalid)?
+        } else {
+            let request = self.build_post(format!("{}/v1/proofs/block{query}", server.url), ids);
+            let proof = decode::<Option<BlockProof>>(&fetch_body(request).await?);
+            (proof.map_err(CallError::from_invalid)?)
+                .ok_or_else(|| CallError::Failed("the answer has no proof".to_owned()))?
+        };
+        let recent = BlockFreshness::Recent {
+            min_height: Height(0),
+            min_timestamp_ms: 0,
+            now_ms: get_unix_ms(),
+        };
+        let freshness = nonce.map_or(recent, BlockFreshness::Nonce);
+        (self.verifier.verify_block_proof(&proof, ids, freshness)).map_err(CallError::from_invalid)
     }
 }
 

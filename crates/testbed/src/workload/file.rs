@@ -272,6 +272,7 @@ impl Planner {
                     .flat_map(list_dependencies)
                     .collect(),
             ),
+            nonce_reads: Vec::new(),
             duration_ms: self.steps.last().map_or(0, |step| step.at_ms + 1),
             steps: self.steps,
         }

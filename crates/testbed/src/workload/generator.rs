@@ -16,6 +16,7 @@ use crate::recording::{Change, ReceiptState};
 
 /// Every write at a multiple of this index is followed by a proof: 5%.
 const WRITES_PER_PROOF: usize = 20;
+const WRITES_PER_NONCE_READ: usize = 100;
 const PLEDGE_PROBABILITY: f64 = 0.1;
 /// A write needs the outcome of the previous one on its receipt, so even the hottest receipt is
 /// written at most once in this interval, while the registry has enough receipts.
@@ -195,7 +196,7 @@ impl Generator {
             .iter()
             .map(|(id, state)| (*id, (*state, None)))
             .collect();
-        let (mut steps, mut dependencies) = (Vec::new(), Vec::new());
+        let (mut steps, mut dependencies, mut nonce_reads) = (Vec::new(), Vec::new(), Vec::new());
         for (write_index, (at_ms, receipt)) in
             std::mem::take(&mut self.writes).into_iter().enumerate()
         {
@@ -217,6 +218,7 @@ impl Generator {
                     is_explicit: false,
                 });
             }
+            nonce_reads.extend((write_index % WRITES_PER_NONCE_READ == 0).then_some(index));
             if write_index % WRITES_PER_PROOF == 0 {
                 let action = Action::Prove { sweep_start: None };
                 steps.push(Step {
@@ -235,6 +237,7 @@ impl Generator {
         Workload {
             steps,
             dependencies: sort_distinct(dependencies),
+            nonce_reads,
             duration_ms: self.options.duration_ms,
         }
     }
@@ -287,7 +290,10 @@ mod tests {
     #[test]
     fn generate_skewed_load_with_proofs() {
         let workload = generate_workload(1, "0/1", 1_000_000);
-        assert_eq!(workload.steps.len(), 21_000);
+        assert_eq!(
+            (workload.steps.len(), workload.nonce_reads.len()),
+            (21_000, 200)
+        );
         let steps = || workload.steps.iter();
         let writes = (0..21_000).filter_map(|index| workload.find_write(index));
         assert!(get_max_share(writes.map(|(_, write)| write.signer)) > 0.02);

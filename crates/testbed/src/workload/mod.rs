@@ -69,6 +69,8 @@ pub struct Workload {
     pub steps: Vec<Step>,
     /// Sorted.
     pub dependencies: Vec<Dependency>,
+    /// The writes whose receipt is also read by nonce at their `at_ms`, in ascending order.
+    pub nonce_reads: Vec<StepIndex>,
     pub duration_ms: u32,
 }
 
