@@ -25,6 +25,7 @@ mod disk_preparation;
 pub mod disk_usage;
 mod driver;
 mod error;
+mod fair_rate;
 mod feed_backfill;
 mod history_service;
 pub mod http;

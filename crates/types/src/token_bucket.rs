@@ -38,6 +38,11 @@ impl TokenBucket {
         self.compute_millitokens(now_ms) <= -1_000
     }
 
+    /// Returns the whole tokens that the last `try_take` or `charge` has left.
+    pub fn get_balance(&self) -> usize {
+        usize::try_from(self.millitokens / 1_000).unwrap_or(0)
+    }
+
     /// Takes `tokens` if the balance at `now_ms` is positive.
     pub fn try_take(&mut self, now_ms: u64, tokens: usize) -> bool {
         (self.millitokens, self.updated_ms) = (self.compute_millitokens(now_ms), now_ms);

@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use tokio::{
     runtime::{Builder, Handle},
     sync::Semaphore,
@@ -13,7 +14,7 @@ use tokio::{
 };
 use vidalia_types::api::ErrorCode;
 
-use crate::http::{ApiError, ApiResult};
+use crate::http::{ApiError, ApiResult, wait_for_read_refusal};
 
 const THREADS_PER_CORE: usize = 2;
 const THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(3_600);
@@ -67,14 +68,30 @@ impl ReadPool {
         &self,
         read: impl FnOnce() -> T + Send + 'static,
     ) -> ApiResult<T> {
-        let permit = timeout(START_TIMEOUT, self.permits.clone().acquire_owned()).await;
-        let permit = permit
-            .map_err(|_| ApiError::new(ErrorCode::Overloaded, "too many reads are in progress"))?;
-        let task = self.threads.spawn_blocking(move || {
-            let _permit = permit;
-            read()
-        });
-        task.await.map_err(ApiError::from_internal)
+        // Either a thread takes the read, or its caller withdraws it.
+        let unstarted = Arc::new(Mutex::new(Some(read)));
+        let run_task = async {
+            let permit = timeout(START_TIMEOUT, self.permits.clone().acquire_owned()).await;
+            let permit = permit.map_err(|_| {
+                ApiError::new(ErrorCode::Overloaded, "too many reads are in progress")
+            })?;
+            let unstarted = unstarted.clone();
+            let task = self.threads.spawn_blocking(move || {
+                let (_permit, read) = (permit, unstarted.lock().take());
+                read.map(|read| read())
+            });
+            let result = task.await.map_err(ApiError::from_internal)?;
+            Ok(result.expect("a withdrawn read is not awaited"))
+        };
+        let withdraw_read = async {
+            let error = wait_for_read_refusal().await;
+            unstarted.lock().take().map(|_| error)
+        };
+        tokio::select! {
+            biased;
+            result = run_task => result,
+            Some(error) = withdraw_read => Err(error),
+        }
     }
 }
 
@@ -82,9 +99,12 @@ impl ReadPool {
 mod tests {
     use std::pin::pin;
 
+    use axum::{Router, body::Body, http::Request, routing::get};
     use futures_util::FutureExt;
+    use tower::ServiceExt;
 
     use super::*;
+    use crate::http::apply_read_budget;
 
     #[tokio::test(start_paused = true)]
     async fn fail_hung_read_and_keep_its_stall_until_it_returns() {
@@ -101,6 +121,33 @@ mod tests {
                 .await,
         );
         assert_eq!(Arc::strong_count(&stall), 1);
+    }
+
+    #[tokio::test]
+    async fn refuse_only_the_read_that_finds_every_thread_blocked() {
+        let (pool, lock) = (
+            Arc::new(ReadPool::start(1).unwrap()),
+            Arc::new(tokio::sync::RwLock::new(())),
+        );
+        let guard = lock.clone().write_owned().await;
+        let (started, mut starts) = tokio::sync::mpsc::unbounded_channel();
+        let handle_call = async move || {
+            let read = move || (started.send(()), drop(lock.blocking_read()));
+            pool.run_read(read).await.map(drop)
+        };
+        let router = apply_read_budget(Router::new().route("/", get(handle_call)), 1);
+        let start_call = || tokio::spawn(router.clone().oneshot(Request::new(Body::empty())));
+        let blocked = [(); THREADS_PER_CORE].map(|()| start_call());
+        for _ in &blocked {
+            starts.recv().await;
+        }
+        assert_eq!(start_call().await.unwrap().unwrap().status(), 429);
+        drop(guard);
+        for call in blocked {
+            assert_eq!(call.await.unwrap().unwrap().status(), 200);
+        }
+        drop(router);
+        assert_eq!(starts.recv().await, None, "the refused read has run");
     }
 
     #[tokio::test(start_paused = true)]

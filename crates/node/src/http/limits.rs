@@ -1,9 +1,10 @@
-//! Limits on the connections and requests of one client address.
+//! Limits on the connections and requests of one client address, and of all together.
 
 use std::{collections::HashMap, net::IpAddr, num::NonZero, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::{
+    runtime::Handle,
     sync::Semaphore,
     time::{Instant, sleep},
 };
@@ -13,7 +14,7 @@ use vidalia_types::{
 };
 
 use super::{ApiError, ApiResult, memory::MemoryBudget};
-use crate::listener::get_client_address;
+use crate::{fair_rate::FairRate, listener::get_client_address};
 
 /// Addresses without a connection are forgotten after this many new ones.
 const ADDRESSES_PER_CLEANUP: usize = 4_096;
@@ -22,6 +23,12 @@ const REFUSALS_PER_SECOND: u64 = 100;
 const REFUSAL_DELAY: Duration = Duration::from_secs(1);
 /// New connections of one address, after a burst of as many as it may hold.
 const CONNECTIONS_PER_SECOND: u64 = 1_000;
+/// Calls of all addresses together for each HTTP thread, which they occupy about half of the time.
+const CALLS_PER_SECOND_PER_THREAD: u64 = 25_000;
+/// A new connection counts as this many calls in that rate.
+const CONNECTION_COST: usize = 4;
+/// Calls beyond that rate wait this long for their refusal, so that `max_connections` bounds them.
+const SERVER_REFUSAL_DELAY: Duration = Duration::from_secs(4);
 
 tokio::task_local! {
     /// The client of the call that the current task answers.
@@ -29,7 +36,9 @@ tokio::task_local! {
 }
 
 struct AddressRates {
+    address: IpAddr,
     origin: Instant,
+    server: Arc<Mutex<FairRate>>,
     requests: Mutex<TokenBucket>,
     refusals: Mutex<TokenBucket>,
     connections: Mutex<TokenBucket>,
@@ -38,15 +47,17 @@ struct AddressRates {
 }
 
 impl AddressRates {
-    fn new(requests_per_second: u64, max_connections: usize) -> Self {
+    fn new(limits: &AddressLimits, address: IpAddr, requests_per_second: u64) -> Self {
         let create_bucket = |rate, burst| Mutex::new(TokenBucket::new(rate, burst));
         Self {
-            origin: Instant::now(),
+            address,
+            origin: limits.origin,
+            server: limits.server_rate.clone(),
             requests: create_bucket(requests_per_second, requests_per_second),
             refusals: create_bucket(REFUSALS_PER_SECOND, REFUSALS_PER_SECOND),
             connections: create_bucket(
                 CONNECTIONS_PER_SECOND,
-                CONNECTIONS_PER_SECOND.max(max_connections as u64),
+                CONNECTIONS_PER_SECOND.max(limits.max_connections as u64),
             ),
             verifications: Semaphore::new(MAX_SUBMITTED_REQUESTS),
         }
@@ -60,8 +71,21 @@ impl AddressRates {
         self.origin.elapsed().as_millis() as u64
     }
 
+    fn try_charge_server(&self, cost: usize) -> bool {
+        (self.server.lock()).try_charge_cost(self.get_elapsed_ms(), self.address, cost)
+    }
+
+    async fn check_server_rate(&self, cost: usize) -> ApiResult<()> {
+        if self.try_charge_server(cost) {
+            return Ok(());
+        }
+        sleep(SERVER_REFUSAL_DELAY).await;
+        let message = "the client address exceeded its share of the calls of all addresses";
+        Err(ApiError::new(ErrorCode::RateLimited, message))
+    }
+
     async fn build_refusal(&self) -> ApiError {
-        if !self.try_take_token(&self.refusals) {
+        if !(self.try_take_token(&self.refusals) && self.try_charge_server(1)) {
             sleep(REFUSAL_DELAY).await;
         }
         let message = "the client address exceeded requests_per_second_per_address";
@@ -89,12 +113,13 @@ impl AddressBudget {
 
     /// Counts one request.
     pub async fn check_rate(&self) -> ApiResult<()> {
-        if let Some(rates) = &self.rates
-            && !rates.try_take_token(&rates.requests)
-        {
-            return Err(rates.build_refusal().await);
+        match &self.rates {
+            None => Ok(()),
+            Some(rates) if rates.try_take_token(&rates.requests) => {
+                rates.check_server_rate(1).await
+            }
+            Some(rates) => Err(rates.build_refusal().await),
         }
-        Ok(())
     }
 
     /// Runs `verify` for `signature_count` signatures, unless the address is in debt, and charges
@@ -113,14 +138,21 @@ impl AddressBudget {
             drop(permits);
             return Err(rates.build_refusal().await);
         }
+        rates.check_server_rate(0).await?;
         let (value, request_count) = verify();
+        rates
+            .server
+            .lock()
+            .charge_cost(rates.address, request_count);
         rates.requests.lock().charge(request_count);
         Ok(value)
     }
 
     /// Counts one new connection, and returns whether it may stay open.
     pub fn check_connection_rate(&self) -> bool {
-        (self.rates.as_ref()).is_none_or(|rates| rates.try_take_token(&rates.connections))
+        (self.rates.as_ref()).is_none_or(|rates| {
+            rates.try_take_token(&rates.connections) && rates.try_charge_server(CONNECTION_COST)
+        })
     }
 }
 
@@ -129,6 +161,8 @@ pub struct AddressLimits {
     /// `None` turns the limits of an address off.
     requests_per_second: Option<NonZero<u32>>,
     max_connections: usize,
+    origin: Instant,
+    server_rate: Arc<Mutex<FairRate>>,
     budgets: HashMap<IpAddr, AddressBudget>,
     /// The length of `budgets` after the last cleanup.
     retained_count: usize,
@@ -136,8 +170,17 @@ pub struct AddressLimits {
 }
 
 impl AddressLimits {
+    /// `requests_per_second` and `max_connections` apply to one address.
     pub fn new(requests_per_second: u32, max_connections: usize) -> Self {
+        let thread_count =
+            Handle::try_current().map_or(1, |runtime| runtime.metrics().num_workers());
+        // One address, which may use half of the burst, reaches its own limits first.
+        let rate = (CALLS_PER_SECOND_PER_THREAD * thread_count as u64)
+            .max(4 * u64::from(requests_per_second));
+        let burst = rate + (2 * CONNECTION_COST * max_connections) as u64;
         Self {
+            origin: Instant::now(),
+            server_rate: Arc::new(Mutex::new(FairRate::new(rate, burst))),
             requests_per_second: NonZero::new(requests_per_second),
             max_connections,
             budgets: HashMap::new(),
@@ -157,15 +200,15 @@ impl AddressLimits {
                 address: ClientAddress(key),
             }));
         };
-        let create_budget = || AddressBudget {
-            rates: Some(Arc::new(AddressRates::new(
-                rate.get().into(),
-                self.max_connections,
-            ))),
-            memory: self.memory.create_address_budget(),
-            address: ClientAddress(key),
-        };
-        let budget = self.budgets.entry(key).or_insert_with(create_budget);
+        if !self.budgets.contains_key(&key) {
+            let budget = AddressBudget {
+                rates: Some(Arc::new(AddressRates::new(self, key, rate.get().into()))),
+                memory: self.memory.create_address_budget(),
+                address: ClientAddress(key),
+            };
+            self.budgets.insert(key, budget);
+        }
+        let budget = &self.budgets[&key];
         // A proxy on this machine carries the connections of all clients.
         let has_room = address.to_canonical().is_loopback()
             || budget.count_connections() < self.max_connections;
@@ -253,20 +296,31 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "known issue: the limits add up over many addresses")]
     async fn limit_calls_of_many_addresses_together() {
         let mut limits = AddressLimits::new(5_000, 1);
-        let mut call_count = 0;
-        for prefix in 0..100 {
-            let budget = admit_text(&mut limits, &format!("2001:db8:0:{prefix}::1")).unwrap();
-            while budget.check_rate().await.is_ok() {
-                call_count += 1;
+        let light = admit_text(&mut limits, "192.0.2.1").unwrap();
+        let budgets =
+            Vec::from_iter((0..100).map(|prefix| {
+                admit_text(&mut limits, &format!("2001:db8:0:{prefix}::1")).unwrap()
+            }));
+        let mut cost = 0;
+        for _ in 0..400 {
+            // Half of the addresses send invalid signatures. No client waits for a delayed refusal.
+            for (index, budget) in budgets.iter().enumerate().cycle().take(2_000) {
+                let call = async {
+                    budget.check_rate().await?;
+                    cost += 1;
+                    budget
+                        .run_verification(1, || (cost += index % 2 * 3, index % 2 * 3))
+                        .await
+                };
+                tokio::task::unconstrained(call).now_or_never();
             }
+            assert!(light.check_rate().now_or_never().unwrap().is_ok());
+            sleep(Duration::from_millis(10)).await;
         }
-        assert!(
-            call_count < 100 * 5_000,
-            "known issue: the limits add up over many addresses"
-        );
+        let rate = CALLS_PER_SECOND_PER_THREAD as usize;
+        assert!((4 * rate..=5 * rate).contains(&cost), "{cost}");
     }
 
     #[test]

@@ -2,14 +2,13 @@
 //! neither name resolution nor an unauthenticated client can delay an established connection.
 
 use std::{
-    cmp::Reverse,
-    collections::HashMap,
     io,
     net::{IpAddr, Ipv4Addr},
     sync::Arc,
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -34,7 +33,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The kernel closes a connection whose sent data stays unacknowledged for this long. Without it,
 /// exponential retransmission backoff would prolong a partition after it has healed.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(3);
-/// Inbound handshakes in progress; one more calls `abort_handshake`.
+/// Inbound handshakes in progress; one more aborts another.
 pub(super) const MAX_PENDING_HANDSHAKES: usize = 512;
 
 /// Why a connection was not established.
@@ -79,6 +78,7 @@ pub struct Handshaker {
     peers: PeerWatch,
     process_id: u64,
     statistics: Arc<TransportStatistics>,
+    limit: Mutex<HandshakeLimit>,
     dialer: Dialer,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
@@ -97,6 +97,7 @@ impl Handshaker {
             peers,
             process_id: rand::random(),
             statistics,
+            limit: Mutex::new(HandshakeLimit::new()),
             dialer: Dialer::default(),
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),
@@ -132,16 +133,22 @@ impl Handshaker {
         handle_session: impl Fn(Session) + Clone + Send + 'static,
     ) {
         let mut pending = Vec::<(IpAddr, AbortHandle)>::new();
-        let (mut limit, started_at) = (HandshakeLimit::new(), Instant::now());
+        let started_at = Instant::now();
         loop {
             let (socket, address) = accept_connection(&listener).await;
-            if !limit.try_admit_handshake(started_at.elapsed().as_millis() as u64, address.ip()) {
+            let (client, mut limit) = (get_client_address(address.ip()), self.limit.lock());
+            if !limit.try_admit_handshake(started_at.elapsed().as_millis() as u64, client) {
                 continue;
             }
             pending.retain(|(_, task)| !task.is_finished());
             if pending.len() == MAX_PENDING_HANDSHAKES {
-                abort_handshake(&mut pending);
+                let addresses = Vec::from_iter(pending.iter().map(|(address, _)| *address));
+                let index = limit
+                    .select_abortion(&addresses)
+                    .expect("there are handshakes");
+                pending.remove(index).1.abort();
             }
+            drop(limit);
             let (handshaker, handle_session) = (self.clone(), handle_session.clone());
             let task = tokio::spawn(async move {
                 let result = timeout(HANDSHAKE_TIMEOUT, handshaker.accept_peer(socket)).await;
@@ -150,7 +157,7 @@ impl Handshaker {
                     Err(error) => tracing::debug!(%address, %error, "refused a peer connection"),
                 }
             });
-            pending.push((get_client_address(address.ip()), task.abort_handle()));
+            pending.push((client, task.abort_handle()));
         }
     }
 
@@ -210,6 +217,13 @@ impl Handshaker {
                 (socket, tls.into(), false)
             }
         };
+        let (peers, address) = (self.peers.borrow().clone(), socket.peer_addr()?.ip());
+        (self.limit.lock()).record_session(
+            &peers,
+            operator,
+            is_outbound,
+            get_client_address(address),
+        );
         Ok(Session {
             operator,
             identity_key,
@@ -218,18 +232,6 @@ impl Handshaker {
             socket: socket.into_std()?,
             tls,
         })
-    }
-}
-
-/// Aborts the oldest handshake of the address that has the most in `pending`, which is oldest first.
-fn abort_handshake(pending: &mut Vec<(IpAddr, AbortHandle)>) {
-    let mut counts = HashMap::<IpAddr, usize>::new();
-    for (address, _) in pending.iter() {
-        *counts.entry(*address).or_default() += 1;
-    }
-    if let Some(index) = (0..pending.len()).min_by_key(|index| Reverse(counts[&pending[*index].0]))
-    {
-        pending.remove(index).1.abort();
     }
 }
 

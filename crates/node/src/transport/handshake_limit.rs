@@ -1,73 +1,151 @@
-//! Limits the rate of inbound handshakes, each of which costs a key exchange and a signature before
-//! the client is authenticated.
+//! Limits inbound handshakes, each of which costs a key exchange and a signature before the client is
+//! authenticated. Addresses at which members have authenticated are limited apart from all others, so
+//! no number of other addresses displaces them.
 
-use std::{collections::HashSet, net::IpAddr};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, HashMap},
+    net::IpAddr,
+};
 
-use vidalia_types::TokenBucket;
+use vidalia_types::OperatorId;
 
-use crate::listener::get_client_address;
+use super::peers::PeerTable;
+use crate::fair_rate::FairRate;
 
-/// The budget that any address may use. The burst holds every channel of every peer twice.
-const SHARED_HANDSHAKES_PER_SECOND: u64 = 200;
-const SHARED_BURST: u64 = 1_024;
-/// Beyond that budget, this many addresses get one handshake in each interval.
-const MAX_RESERVED_ADDRESSES: usize = 256;
-const INTERVAL_MS: u64 = 250;
+/// The rate of each of the two classes of addresses.
+const HANDSHAKES_PER_SECOND: u64 = 250;
+/// One address may use half of this, which holds every channel of every peer.
+const BURST: u64 = 1_024;
 
+/// All addresses are those of `get_client_address`.
 pub struct HandshakeLimit {
-    shared_budget: TokenBucket,
-    /// The addresses that have used their reserved handshake in the current interval.
-    addresses: HashSet<IpAddr>,
-    interval_end_ms: u64,
+    /// The address of each member's last inbound and last outbound session.
+    member_addresses: BTreeMap<(OperatorId, bool), IpAddr>,
+    /// For other addresses, and for those of members.
+    rates: [FairRate; 2],
 }
 
 impl HandshakeLimit {
     pub fn new() -> Self {
         Self {
-            shared_budget: TokenBucket::new(SHARED_HANDSHAKES_PER_SECOND, SHARED_BURST),
-            addresses: HashSet::new(),
-            interval_end_ms: 0,
+            member_addresses: BTreeMap::new(),
+            rates: [(); 2].map(|()| FairRate::new(HANDSHAKES_PER_SECOND, BURST)),
         }
     }
 
+    /// Records a session of `operator` at `address`, and forgets the operators that have left `peers`.
+    pub fn record_session(
+        &mut self,
+        peers: &PeerTable,
+        operator: OperatorId,
+        is_outbound: bool,
+        address: IpAddr,
+    ) {
+        self.member_addresses
+            .insert((operator, is_outbound), address);
+        let is_member = |id| peers.get(&id).is_some_and(|peer| !peer.is_former);
+        self.member_addresses.retain(|(id, _), _| is_member(*id));
+    }
+
+    fn is_member_address(&self, address: IpAddr) -> bool {
+        self.member_addresses
+            .values()
+            .any(|other| *other == address)
+    }
+
     pub fn try_admit_handshake(&mut self, now_ms: u64, address: IpAddr) -> bool {
-        if now_ms >= self.interval_end_ms {
-            self.interval_end_ms = now_ms + INTERVAL_MS;
-            self.addresses.clear();
+        let index = usize::from(self.is_member_address(address));
+        self.rates[index].try_charge_cost(now_ms, address, 1)
+    }
+
+    /// Returns the index of the handshake to abort among the `addresses` of the pending ones, oldest
+    /// first: the oldest of the address that has the most, in the class that has the most.
+    pub fn select_abortion(&self, addresses: &[IpAddr]) -> Option<usize> {
+        let mut counts = HashMap::<IpAddr, (bool, usize)>::new();
+        let mut member_count = 0;
+        for address in addresses {
+            let entry = counts.entry(*address);
+            let (is_member, count) = entry.or_insert_with(|| (self.is_member_address(*address), 0));
+            *count += 1;
+            member_count += usize::from(*is_member);
         }
-        (self.addresses.len() < MAX_RESERVED_ADDRESSES
-            && self.addresses.insert(get_client_address(address)))
-            || self.shared_budget.try_take(now_ms, 1)
+        (0..addresses.len()).min_by_key(|index| {
+            let (is_member, count) = counts[&addresses[*index]];
+            (
+                is_member != (2 * member_count > addresses.len()),
+                Reverse(count),
+            )
+        })
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use vidalia_types::PublicKey;
 
-    #[test]
-    fn admit_occasional_address_while_33_others_flood() {
-        let (mut limit, mut admitted_count) = (HandshakeLimit::new(), 0);
-        for now_ms in 0..10_000 {
-            let mut admit_host =
-                |host: &u8| limit.try_admit_handshake(now_ms, [192, 0, 2, *host].into());
-            admitted_count += (1..=33).filter(&mut admit_host).count();
-            assert!(now_ms % 300 != 0 || admit_host(&34));
+    use super::*;
+    use crate::transport::Peer;
+
+    fn get_address(host: u16) -> IpAddr {
+        let [high_byte, low_byte] = host.to_be_bytes();
+        [198, 18, high_byte, low_byte].into()
+    }
+
+    /// Operator `id` has had a session at `get_address(id)`. Operator 0 is a former member.
+    fn create_limit(operator_count: u16) -> HandshakeLimit {
+        let build_peer = |id| Peer {
+            address: String::new(),
+            alternative_address: None,
+            identity_key: PublicKey([0; 32]),
+            is_former: id == 0,
+            is_history_source: false,
+        };
+        let peers = (0..operator_count)
+            .map(|id| (OperatorId(id), build_peer(id)))
+            .collect();
+        let mut limit = HandshakeLimit::new();
+        for id in 0..operator_count {
+            limit.record_session(&peers, OperatorId(id), false, get_address(id));
         }
-        assert!((4_300..4_400).contains(&admitted_count), "{admitted_count}");
+        limit
     }
 
     #[test]
-    #[should_panic(expected = "known issue: many addresses exhaust the handshake budget")]
-    fn admit_occasional_address_while_2000_others_flood() {
-        let mut limit = HandshakeLimit::new();
-        for host in 0..2_000_u16 {
-            let [high_byte, low_byte] = host.to_be_bytes();
-            limit.try_admit_handshake(0, [198, 18, high_byte, low_byte].into());
+    fn admit_occasional_address_while_33_others_flood() {
+        for operator_count in [0, 100] {
+            let (mut limit, mut admitted_count) = (create_limit(operator_count), 0);
+            for now_ms in 0..10_000 {
+                let mut admit_host =
+                    |host: &u16| limit.try_admit_handshake(now_ms, get_address(*host));
+                admitted_count += (1..=33).filter(&mut admit_host).count();
+                assert!(now_ms % 300 != 0 || admit_host(&34), "{now_ms}");
+            }
+            assert!((3_400..3_525).contains(&admitted_count), "{admitted_count}");
         }
-        assert!(
-            limit.try_admit_handshake(0, [192, 0, 2, 1].into()),
-            "known issue: many addresses exhaust the handshake budget"
-        );
+    }
+
+    #[test]
+    fn admit_occasional_address_while_2000_others_flood() {
+        let mut limit = create_limit(2);
+        let admitted = (2..2_002).filter(|host| limit.try_admit_handshake(0, get_address(*host)));
+        assert_eq!(admitted.count(), BURST as usize);
+        let verdicts = [0, 1].map(|host| limit.try_admit_handshake(0, get_address(host)));
+        assert_eq!(verdicts, [false, true]);
+    }
+
+    #[test]
+    fn abort_handshake_of_the_larger_class() {
+        let limit = create_limit(3);
+        for (hosts, expected) in [
+            ([1, 1, 7, 8, 9], 2),
+            ([7, 7, 1, 2, 2], 3),
+            ([1, 7, 8, 8, 2], 2),
+        ] {
+            assert_eq!(
+                limit.select_abortion(&hosts.map(get_address)),
+                Some(expected)
+            );
+        }
     }
 }

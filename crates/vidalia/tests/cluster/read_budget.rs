@@ -9,7 +9,8 @@ use vidalia_types::{AccountId, Operation, OperatorId, Period, ReceiptId};
 
 use crate::harness::{TestCluster, create_http_client};
 
-const FLOOD_CALL_COUNT: usize = 300;
+/// At most 400 of these are refused early, and the rest wait.
+const FLOOD_CALL_COUNT: usize = 700;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn prove_recent_write_before_queued_proofs_of_another_recent_write() {
@@ -42,13 +43,9 @@ async fn prove_recent_write_before_queued_proofs_of_another_recent_write() {
     let mut flood = JoinSet::from_iter((0..FLOOD_CALL_COUNT).map(|_| fetch_proofs(&[7; 256])));
     // These exceed the burst of the budget.
     for _ in 0..8 {
-        assert_eq!(flood.join_next().await.unwrap().unwrap(), 200);
+        while flood.join_next().await.unwrap().unwrap() != 200 {}
     }
     assert_eq!(fetch_proofs(&[8]).await, 200);
     while flood.try_join_next().is_some() {}
-    assert!(
-        flood.len() > FLOOD_CALL_COUNT / 2,
-        "{} calls remain",
-        flood.len()
-    );
+    assert!(flood.len() > 150, "{} calls remain", flood.len());
 }

@@ -1,7 +1,8 @@
 //! One budget for all calls to an operator except submissions, so that reads never slow writes.
 //!
-//! Costs are in proofs. A call beyond the budget waits, because a refusal costs about as much as a
-//! small answer and invites the next call at once. See `journal/read-path.md`.
+//! Costs are in proofs. A read that cannot start soon is refused, so that its client asks another
+//! operator. A refusal costs about as much as a small answer and invites the next call, so refusals
+//! have a rate too, beyond which reads wait. See `journal/read-path.md`.
 //!
 //! A handler calls [`charge_read`] before it does its work. If it never does, its response waits
 //! for the budget instead, so no route is outside it.
@@ -41,10 +42,19 @@ use super::{
     limits::ClientAddress,
     memory::{MemoryBudget, Reservation},
 };
+use crate::fair_rate::FairRate;
 
 /// The packets, system calls and wakeups of one call cost about as much as this many proofs.
 const CALL_COST: usize = 4;
-/// Longest wait of a call whose `wait_ms` is not longer. Clients time out after 5 s or more.
+/// A read is refused if it cannot start within this time, plus `START_DELAY_PER_PROOF` for each of its
+/// proofs, because a download prefers throughput.
+const MAX_START_DELAY: Duration = Duration::from_millis(200);
+const START_DELAY_PER_PROOF: Duration = Duration::from_millis(2);
+/// The rate and burst of such refusals, which the client addresses share.
+const REFUSALS_PER_SECOND_PER_CORE: u64 = 100;
+const REFUSAL_BURST_PER_CORE: u64 = 500;
+/// Longest wait beyond that rate, of a call whose `wait_ms` is not longer. Clients time out
+/// after 5 s or more.
 pub(super) const QUEUE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Queued reads start in groups at this interval, and so share wakeups.
 const DISPATCH_INTERVAL: Duration = Duration::from_millis(10);
@@ -68,6 +78,8 @@ pub struct DeferredBody;
 struct ReadBudget {
     state: Mutex<(ReadRate, FairQueue)>,
     has_queued_read: Notify,
+    origin: Instant,
+    refusals: Mutex<FairRate>,
 }
 
 impl ReadBudget {
@@ -116,15 +128,39 @@ struct Call {
     arrived_at: Instant,
     /// `CALL_COST` until the first charge.
     unpaid_cost: AtomicUsize,
+    /// The proofs of all charges so far.
+    proof_count: AtomicUsize,
     memory: Mutex<Option<Reservation>>,
 }
 
 impl Call {
-    /// Charges `cost`, unless that takes until the call's timeout, which runs from `start`.
+    fn get_max_start_delay(&self) -> Duration {
+        MAX_START_DELAY + START_DELAY_PER_PROOF * self.proof_count.load(Relaxed) as u32
+    }
+
+    fn try_charge_refusal(&self) -> bool {
+        let now_ms = self.budget.origin.elapsed().as_millis() as u64;
+        (self.budget.refusals.lock()).try_charge_cost(now_ms, self.address.0, 1)
+    }
+
+    /// Returns after `delay` if the rate of refusals allows one, and otherwise never.
+    async fn wait_for_refusal(&self, delay: Duration) -> ApiError {
+        if !delay.is_zero() {
+            sleep(delay).await;
+        }
+        if !self.try_charge_refusal() {
+            std::future::pending::<()>().await;
+        }
+        build_overload_error(self.get_max_start_delay())
+    }
+
+    /// Charges `cost`, unless that takes until the call's timeout, which runs from `start`, or a read
+    /// that `is_refusable` is refused before.
     async fn charge_cost(
         &self,
         cost: usize,
         start: Instant,
+        is_refusable: bool,
         follows_write: impl Future<Output = bool>,
     ) -> ApiResult<()> {
         let cost = cost + self.unpaid_cost.swap(0, Relaxed);
@@ -140,15 +176,42 @@ impl Call {
         }
         let (start_signal, receiver) = oneshot::channel();
         let read = QueuedRead { cost, start_signal };
-        (self.budget.state.lock().1).push_read(class, self.address.0, read);
+        let min_delay = {
+            let (rate, queue) = &mut *self.budget.state.lock();
+            rate.compute_duration(queue.push_read(class, self.address.0, read))
+        };
         self.budget.has_queued_read.notify_one();
+        let max_delay = Some(self.get_max_start_delay()).filter(|delay| *delay >= min_delay);
         let Query(WaitQuery { wait_ms }) = Query::try_from_uri(&self.uri).unwrap_or_default();
         let timeout = limit_wait(wait_ms).max(QUEUE_TIMEOUT);
-        let result = timeout_at(start + timeout, receiver).await;
-        result.map(drop).map_err(|_| {
-            let message = format!("the operator had no capacity for this read within {timeout:?}");
-            ApiError::new(ErrorCode::Overloaded, message)
-        })
+        tokio::select! {
+            biased;
+            result = timeout_at(start + timeout, receiver) => {
+                result.map(drop).map_err(|_| build_overload_error(timeout))
+            }
+            error = self.wait_for_refusal(max_delay.unwrap_or_default()), if is_refusable => Err(error),
+        }
+    }
+
+    /// Charges `cost` for an answer that is sent even after the timeout.
+    async fn delay_answer(&self, cost: usize, start: Instant) {
+        self.charge_cost(cost, start, false, async { false })
+            .await
+            .ok();
+    }
+}
+
+fn build_overload_error(delay: Duration) -> ApiError {
+    let message = format!("the operator had no capacity for this read within {delay:?}");
+    ApiError::new(ErrorCode::Overloaded, message)
+}
+
+/// Returns once the current call has waited too long for a resource other than the budget, and may be
+/// refused. Never returns on a server without a budget.
+pub async fn wait_for_read_refusal() -> ApiError {
+    match CURRENT_CALL.try_get() {
+        Ok(call) => call.wait_for_refusal(call.get_max_start_delay()).await,
+        Err(_) => std::future::pending().await,
     }
 }
 
@@ -159,10 +222,11 @@ pub async fn charge_proof_read(
     proof_count: usize,
     follows_write: impl Future<Output = bool>,
 ) -> ApiResult<()> {
-    match CURRENT_CALL.try_get() {
-        Ok(call) => (call.charge_cost(proof_count, call.arrived_at, follows_write)).await,
-        Err(_) => Ok(()),
-    }
+    let Ok(call) = CURRENT_CALL.try_get() else {
+        return Ok(());
+    };
+    call.proof_count.fetch_add(proof_count, Relaxed);
+    (call.charge_cost(proof_count, call.arrived_at, true, follows_write)).await
 }
 
 /// Like [`charge_proof_read`], for a read that does not follow a write.
@@ -172,7 +236,9 @@ pub async fn charge_read(proof_count: usize) -> ApiResult<()> {
 
 /// Like [`charge_read`], for an answer that costs no more than a refusal, and so is never refused.
 pub async fn charge_call() {
-    charge_read(0).await.ok();
+    if let Ok(call) = CURRENT_CALL.try_get() {
+        call.delay_answer(0, call.arrived_at).await;
+    }
 }
 
 /// Charges `byte_count` bytes, which the current call holds while it waits, to its client's memory
@@ -194,11 +260,21 @@ pub fn create_call_reservation(byte_count: usize) -> ApiResult<Option<Reservatio
 
 /// Puts every route of `router` under one budget for `cpu_count` cores. Spawns a task.
 pub fn apply_read_budget(router: Router, cpu_count: usize) -> Router {
-    apply_read_rate(router, ReadRate::new(cpu_count, Box::new(read_cpu_times)))
+    let rate = ReadRate::new(cpu_count, Box::new(read_cpu_times));
+    apply_read_rate(router, rate, create_refusal_rate(cpu_count as u64))
 }
 
-fn apply_read_rate(router: Router, rate: ReadRate) -> Router {
+fn create_refusal_rate(cpu_count: u64) -> FairRate {
+    FairRate::new(
+        REFUSALS_PER_SECOND_PER_CORE * cpu_count,
+        REFUSAL_BURST_PER_CORE * cpu_count,
+    )
+}
+
+fn apply_read_rate(router: Router, rate: ReadRate, refusals: FairRate) -> Router {
     let budget = Arc::new(ReadBudget {
+        origin: Instant::now(),
+        refusals: Mutex::new(refusals),
         state: Mutex::new((rate, FairQueue::default())),
         has_queued_read: Notify::new(),
     });
@@ -218,6 +294,7 @@ async fn run_call(State(budget): State<Arc<ReadBudget>>, request: Request, next:
         uri: request.uri().clone(),
         arrived_at: Instant::now(),
         unpaid_cost: AtomicUsize::new(CALL_COST),
+        proof_count: AtomicUsize::new(0),
         memory: Mutex::new(
             request
                 .extensions()
@@ -230,7 +307,10 @@ async fn run_call(State(budget): State<Arc<ReadBudget>>, request: Request, next:
     if is_submission && (response.status().is_success() || is_transient) {
         return response;
     }
-    CURRENT_CALL.scope(call.clone(), charge_call()).await;
+    if is_transient && call.unpaid_cost.load(Relaxed) > 0 && call.try_charge_refusal() {
+        return response;
+    }
+    call.delay_answer(0, call.arrived_at).await;
     let is_deferred = response.extensions().get::<DeferredBody>().is_some();
     if is_deferred || response.body().size_hint().exact().is_some() {
         return response;
@@ -239,8 +319,7 @@ async fn run_call(State(budget): State<Arc<ReadBudget>>, request: Request, next:
     let charge_chunk = move |chunk| {
         let call = call.clone();
         async move {
-            let charge = call.charge_cost(CALL_COST, Instant::now(), async { false });
-            charge.await.ok();
+            call.delay_answer(CALL_COST, Instant::now()).await;
             chunk
         }
     };

@@ -8,6 +8,9 @@ use std::{
 
 use tokio::sync::oneshot;
 
+/// Bounds the work of one `push_read`.
+const MAX_COUNTED_READS: usize = 512;
+
 #[derive(PartialEq, Eq, Hash)]
 pub struct ReadClass {
     /// The pattern of the route, or empty for an unknown path.
@@ -58,14 +61,27 @@ impl FairQueue {
         self.classes.values().all(|queue| queue.reads.is_empty())
     }
 
-    pub fn push_read(&mut self, class: ReadClass, address: IpAddr, read: QueuedRead) {
+    /// Returns the cost of the reads of `address` and `class` that precede `read`, up to `MAX_COUNTED_READS`.
+    pub fn push_read(&mut self, class: ReadClass, address: IpAddr, read: QueuedRead) -> usize {
         let queue = self.classes.entry(class).or_default();
         queue.virtual_time = queue.virtual_time.max(self.virtual_time);
         let reads = queue.reads.entry(address).or_default();
         if reads.is_empty() {
             queue.addresses.push_back(address);
         }
+        // Reads that were refused at once are at the end.
+        while reads
+            .pop_back_if(|read| read.start_signal.is_closed())
+            .is_some()
+        {}
+        let preceding = reads
+            .iter()
+            .rev()
+            .take(MAX_COUNTED_READS)
+            .filter(|read| !read.start_signal.is_closed());
+        let preceding_cost = preceding.map(|read| read.cost).sum();
         reads.push_back(read);
+        preceding_cost
     }
 
     /// Returns the next read whose caller still waits.

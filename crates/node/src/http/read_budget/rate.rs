@@ -108,6 +108,11 @@ impl ReadRate {
         }
     }
 
+    /// Returns the time that reads of `cost` take at the current rate.
+    pub fn compute_duration(&self, cost: usize) -> Duration {
+        Duration::from_secs_f64(cost as f64 / self.rate)
+    }
+
     /// Returns whether a read of any cost may start.
     pub fn has_balance(&self) -> bool {
         self.balance > 0.0

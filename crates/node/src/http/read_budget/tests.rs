@@ -20,8 +20,13 @@ const MIN_RATE: usize = MIN_RATE_PER_CORE as usize;
 /// The simulated CPU time of one `/proof` call, all of it outside the process.
 const PROOF_CALL_TIME: Duration = Duration::from_micros(500);
 
-/// Returns a server whose core other work uses for `busy_fraction` of the time.
+/// Returns a server whose early refusals are used up, as during a flood.
 fn create_server(busy_fraction: f64) -> Router {
+    create_refusing_server(busy_fraction, FairRate::new(0, 0))
+}
+
+/// Returns a server whose core other work uses for `busy_fraction` of the time.
+fn create_refusing_server(busy_fraction: f64, refusals: FairRate) -> Router {
     let (start, proof_count) = (Instant::now(), Arc::new(AtomicUsize::new(0)));
     let counter = proof_count.clone();
     let get_proof = async move |uri: Uri| {
@@ -41,6 +46,10 @@ fn create_server(busy_fraction: f64) -> Router {
     let router = Router::new()
         .route("/proof", get(get_proof))
         .route("/batch", get(async || charge_read(256).await))
+        .route(
+            "/unready",
+            get(async || ApiError::new(ErrorCode::NotReady, "")),
+        )
         .route("/uncharged", get(async || ()))
         .route("/stream", get(get_stream))
         .route("/v1/requests", any(async || ()))
@@ -50,7 +59,7 @@ fn create_server(busy_fraction: f64) -> Router {
                 ApiError::new(serde_json::from_value(uri.query().into()).unwrap(), "")
             }),
         );
-    apply_read_rate(router, ReadRate::new(1, Box::new(read_cpu_times)))
+    apply_read_rate(router, ReadRate::new(1, Box::new(read_cpu_times)), refusals)
 }
 
 /// Starts a call from 192.0.2.`host`, which ends with its status and its latency.
@@ -87,6 +96,51 @@ async fn serve_minimum_rate_on_saturated_core_and_refuse_excess_after_timeout() 
     assert!(
         (refused.iter()).all(|result| *result == (StatusCode::TOO_MANY_REQUESTS, QUEUE_TIMEOUT))
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn serve_minimum_rate_promptly_and_refuse_moderate_excess_at_once() {
+    let (server, mut calls) = (
+        create_refusing_server(1.0, create_refusal_rate(1)),
+        Vec::new(),
+    );
+    // For 20 s, four calls arrive in the time in which the budget allows 3.3.
+    for _ in 0..20_000 / 11 {
+        calls.extend((0..4).map(|_| start_call(&server, 1, "/proof?wait_ms=30000")));
+        sleep(Duration::from_millis(11)).await;
+    }
+    let results = join_all(calls).await.into_iter().map(Result::unwrap);
+    let (served, refused): (Vec<_>, Vec<_>) = results.partition(|(status, _)| *status == 200);
+    assert!(
+        served.len() >= 21 * MIN_RATE / (CALL_COST + 1),
+        "{}",
+        served.len()
+    );
+    let max_delay = MAX_START_DELAY + START_DELAY_PER_PROOF;
+    assert!((served.iter().chain(&refused)).all(|(_, latency)| *latency <= max_delay));
+    assert!(refused.iter().any(|(_, latency)| latency.is_zero()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn bound_refusals_of_a_flood_and_keep_some_for_other_addresses() {
+    let server = create_refusing_server(1.0, create_refusal_rate(1));
+    let flood = Vec::from_iter((0..3_000).map(|_| start_call(&server, 1, "/batch")));
+    sleep(Duration::from_millis(1)).await;
+    let ended_count = flood.iter().filter(|call| call.is_finished()).count();
+    let served_count = MIN_RATE.div_ceil(256 + CALL_COST);
+    assert_eq!(
+        ended_count - served_count,
+        REFUSAL_BURST_PER_CORE as usize / 2
+    );
+    let (status, latency) = start_call(&server, 2, "/unready").await.unwrap();
+    assert_eq!((status.as_u16(), latency), (503, Duration::ZERO));
+    let calls = (0..20).map(|_| start_call(&server, 2, "/batch"));
+    let results = Vec::from_iter(join_all(calls).await.into_iter().map(Result::unwrap));
+    assert!(
+        results.iter().all(|(_, latency)| latency.as_millis() < 750),
+        "{results:?}"
+    );
+    assert_eq!(results[19], (StatusCode::TOO_MANY_REQUESTS, Duration::ZERO));
 }
 
 #[tokio::test(start_paused = true)]

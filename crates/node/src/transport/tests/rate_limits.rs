@@ -93,9 +93,10 @@ fn limit_rate_of_handshakes() {
         socket.write_all(&[0; 5]).is_ok() && socket.read(&mut [0]).is_ok_and(|length| length == 1)
     };
     let handshake_count = (0..3_000).filter(starts_handshake).count() as u128;
+    // One address gets at least half of the burst.
     let max_count = 1_030 + started_at.elapsed().as_millis() / 4;
     assert!(
-        (1_024..=max_count).contains(&handshake_count),
+        (512..=max_count).contains(&handshake_count),
         "{handshake_count} of {max_count}"
     );
 }
