@@ -78,3 +78,20 @@ Time of low-priority threads first counted as busy. It now counts as idle, becau
 One later live run had 11 s. Its driver started 4.5 s late, and an HTTPS benchmark on other cores took 5.4 s in the same seconds, so a stall of the machine is the likely cause. Three repetitions took 2.5 to 2.8 s.
 
 Not bounded: accepting connections and parsing requests. Nothing distinguishes a writer's new connection from a reader's.
+
+## Early refusals
+
+**Problem.** On 100 degraded machines, proofs took up to 12.9 s while acknowledgments stayed under 3.3 s, and one driver's
+refused calls took 2.8 s on average. A read waited for the budget for its whole `wait_ms` of 5 s, and up to 2 s for a
+thread, although 66 other operators could have served it. Even a `not_ready` waited for the budget. A small lasting
+excess fills such a queue, so that every served read is late too.
+
+| Option | Decision |
+|---|---|
+| Refuse every excess at once | Rejected for the reason above: a flood then costs a full call for each refusal. |
+| A larger minimum rate | Rejected: it is about a tenth of the CPU time, and writers have as much again. The queue would still fill, at a higher load. |
+| Refuse only on a saturated machine | Rejected: a stalled disk leaves the cores idle. |
+| **Refuse after 200 ms, or at once when that is certain, within a rate of refusals that addresses share** | Chosen. A flood uses up its share of that rate and is then delayed as before. |
+
+Each proof adds 2 ms to the limit, so that the pages of a download can queue. In simulated time, with 20% more calls
+than a saturated core admits, every call now ends within 202 ms and the served rate is unchanged.

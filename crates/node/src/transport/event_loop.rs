@@ -251,7 +251,10 @@ impl EventLoop {
     fn enforce_memory_budget(&mut self, now: Instant) {
         let elapsed = now - std::mem::replace(&mut self.memory_sampled_at, now);
         (self.links.values_mut()).for_each(|link| link.sample_memory(elapsed));
-        let usages = self.links.iter().map(|(key, link)| (*key, &link.memory));
+        let usages = self
+            .links
+            .iter()
+            .map(|(key, link)| (*key, &link.memory, !link.peer.is_former));
         for key in select_evictions(usages, self.memory_budget_bytes) {
             (self.links.entry(key)).and_modify(|link| link.evict_buffers(now));
         }

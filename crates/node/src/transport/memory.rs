@@ -1,8 +1,9 @@
 //! One memory budget for the partial frames and queued unicast frames of all links of an event loop.
 //!
-//! Above the budget, the links with the highest average usage lose their buffers. Ranking by current
-//! usage would let many faulty peers with medium buffers evict every large honest frame. A link within
-//! half of an equal share keeps its buffers, whatever its average.
+//! Half of the budget is reserved for the links of members in equal parts, and all links share a further
+//! third. A faulty third of the members therefore holds at most half of it. Beyond the shared part, the
+//! links with the highest average usage lose their buffers. Ranking by current usage would let many faulty
+//! peers with medium buffers evict every large honest frame.
 
 use std::{
     cmp::Reverse,
@@ -21,7 +22,7 @@ use super::frame::MIN_FRAME_CAPACITY;
 pub const CORE_BUDGET_BYTES: usize = 96 << 20;
 /// The budget of the `Bulk` links, which their threads divide.
 const BULK_BUDGET_BYTES: usize = 256 << 20;
-/// Holds the full send queues and largest partial frames of two `Bulk` links.
+/// Its shared part holds the full send queue and the largest partial frame of a `Bulk` link.
 const MIN_BULK_THREAD_BUDGET_BYTES: usize = 128 << 20;
 /// The time constant of `MemoryUsage::average_bytes`.
 const AVERAGING_INTERVAL: Duration = Duration::from_secs(60);
@@ -92,22 +93,27 @@ impl MemoryUsage {
     }
 }
 
-/// Returns the keys of the `usages` without which the others fit into `budget_bytes`.
+/// Returns the keys of the `links` without which the others fit into their reserves and the shared part
+/// of `budget_bytes`. Each link has its usage, and says whether it has a reserve.
 pub fn select_evictions<'a, K>(
-    usages: impl Iterator<Item = (K, &'a MemoryUsage)> + Clone,
+    links: impl Iterator<Item = (K, &'a MemoryUsage, bool)> + Clone,
     budget_bytes: usize,
 ) -> Vec<K> {
-    let mut total_bytes: usize = usages.clone().map(|(_, usage)| usage.sampled_bytes).sum();
-    if total_bytes <= budget_bytes {
-        return Vec::new();
-    }
-    let mut candidates = Vec::from_iter(usages.filter(|(_, usage)| usage.sampled_bytes > 0));
-    let max_protected_bytes = budget_bytes / (2 * candidates.len());
-    candidates.retain(|(_, usage)| usage.sampled_bytes > max_protected_bytes);
-    candidates.sort_by_key(|(_, usage)| Reverse(usage.average_bytes as u64));
-    let evictions = candidates.into_iter().map_while(|(key, usage)| {
-        let is_above_budget = total_bytes > budget_bytes;
-        total_bytes -= usage.sampled_bytes;
+    let reserve_count = links
+        .clone()
+        .filter(|(_, _, has_reserve)| *has_reserve)
+        .count();
+    let reserve_bytes = budget_bytes / 2 / reserve_count.max(1);
+    let mut candidates = Vec::from_iter(links.filter_map(|(key, usage, has_reserve)| {
+        let excess_bytes =
+            (usage.sampled_bytes).saturating_sub(usize::from(has_reserve) * reserve_bytes);
+        (excess_bytes > 0).then_some((key, excess_bytes, usage.average_bytes as u64))
+    }));
+    let mut shared_bytes: usize = candidates.iter().map(|(_, bytes, _)| bytes).sum();
+    candidates.sort_by_key(|(_, _, average_bytes)| Reverse(*average_bytes));
+    let evictions = candidates.into_iter().map_while(|(key, excess_bytes, _)| {
+        let is_above_budget = shared_bytes > budget_bytes / 3;
+        shared_bytes -= excess_bytes;
         is_above_budget.then_some(key)
     });
     evictions.collect()
@@ -119,16 +125,28 @@ mod tests {
 
     const SECOND: Duration = Duration::from_secs(1);
 
+    fn select_members(usages: &[MemoryUsage], budget_bytes: usize) -> Vec<usize> {
+        let links = usages
+            .iter()
+            .enumerate()
+            .map(|(index, usage)| (index, usage, true));
+        select_evictions(links, budget_bytes)
+    }
+
     #[test]
     fn keep_largest_frame_while_many_links_fill_the_budget() {
-        let mut usages = Vec::from_iter((0..=75).map(|_| MemoryUsage::default()));
-        for usage in &mut usages[1..] {
-            (0..20).for_each(|_| usage.record_sample(BULK_BUDGET_BYTES / 75, SECOND));
+        // The other links hold their reserves, and together all or most of the shared part.
+        for (share_count, expected_count) in [(75, 13), (77, 11)] {
+            let mut usages = Vec::from_iter((0..=75).map(|_| MemoryUsage::default()));
+            let byte_count = BULK_BUDGET_BYTES / 2 / 76 + BULK_BUDGET_BYTES / 3 / share_count;
+            for usage in &mut usages[1..] {
+                (0..20).for_each(|_| usage.record_sample(byte_count, SECOND));
+            }
+            assert!(select_members(&usages, BULK_BUDGET_BYTES).is_empty());
+            usages[0].record_sample(16 << 20, 2 * SECOND);
+            let evictions = select_members(&usages, BULK_BUDGET_BYTES);
+            assert_eq!(evictions, Vec::from_iter(1..=expected_count));
         }
-        assert!(select_evictions(usages.iter().enumerate(), BULK_BUDGET_BYTES).is_empty());
-        usages[0].record_sample(16 << 20, 2 * SECOND);
-        let evictions = select_evictions(usages.iter().enumerate(), BULK_BUDGET_BYTES);
-        assert_eq!(evictions, [1, 2, 3, 4, 5]);
     }
 
     #[test]
@@ -140,19 +158,19 @@ mod tests {
         for usage in &mut usages[1..] {
             usage.record_sample(4 << 20, SECOND / 20);
         }
-        let evictions = select_evictions(usages.iter().enumerate(), CORE_BUDGET_BYTES);
-        assert_eq!(evictions, Vec::from_iter(1..=10));
+        let evictions = select_members(&usages, CORE_BUDGET_BYTES);
+        assert_eq!(evictions, Vec::from_iter(1..=21));
     }
 
     #[test]
-    fn keep_largest_frame_while_many_links_stay_just_below_an_equal_share() {
-        let mut usages = Vec::from_iter((0..=75).map(|_| MemoryUsage::default()));
-        for usage in &mut usages[1..] {
-            (0..20).for_each(|_| usage.record_sample(BULK_BUDGET_BYTES / 77, SECOND));
+    fn give_former_member_no_reserve() {
+        let mut usage = MemoryUsage::default();
+        usage.record_sample(CORE_BUDGET_BYTES / 2, SECOND);
+        for has_reserve in [false, true] {
+            let evictions =
+                select_evictions([((), &usage, has_reserve)].into_iter(), CORE_BUDGET_BYTES);
+            assert_eq!(evictions.is_empty(), has_reserve);
         }
-        usages[0].record_sample(16 << 20, 2 * SECOND);
-        let evictions = select_evictions(usages.iter().enumerate(), BULK_BUDGET_BYTES);
-        assert_eq!(evictions, [1, 2, 3]);
     }
 
     #[test]

@@ -31,7 +31,7 @@ fn count_partial_frames(channel: Channel, peer_count: u8, sender_count: u8) -> u
 #[test]
 fn limit_partial_frames_of_all_peers_together() {
     // The odd ids share one of two bulk threads.
-    for (channel, sender_count, expected_count) in [(Channel::Lane, 28, 24), (Channel::Bulk, 10, 8)]
+    for (channel, sender_count, expected_count) in [(Channel::Lane, 28, 8), (Channel::Bulk, 10, 4)]
     {
         let frame_count = count_partial_frames(channel, 2 * sender_count, sender_count);
         assert_eq!(frame_count, expected_count, "{channel:?}");
@@ -39,14 +39,10 @@ fn limit_partial_frames_of_all_peers_together() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: faulty peers can occupy most of a memory budget")]
 fn leave_half_of_the_memory_budget_to_the_honest_peers() {
     let byte_count =
         count_partial_frames(Channel::Lane, 60, 20) * Channel::Lane.get_max_message_bytes();
-    assert!(
-        byte_count <= CORE_BUDGET_BYTES / 2,
-        "known issue: faulty peers can occupy most of a memory budget: {byte_count} bytes"
-    );
+    assert!(byte_count <= CORE_BUDGET_BYTES / 2, "{byte_count} bytes");
 }
 
 #[test]
@@ -65,8 +61,8 @@ fn limit_queued_responses_of_all_peers_together_but_keep_broadcasts() {
     };
     assert_eq!(count_dropped_messages(vec![Recipient::All]), 0);
     let recipients = (1..=33).map(|id| Recipient::Operator(OperatorId(id)));
-    // The budget holds 25 responses. Each other queue loses its response and the broadcast.
-    assert_eq!(count_dropped_messages(recipients.collect()), 2 * 8);
+    // The shared part holds 9 responses. Each other queue loses its response and the broadcast.
+    assert_eq!(count_dropped_messages(recipients.collect()), 2 * 24);
 }
 
 #[test]
