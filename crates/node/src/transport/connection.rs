@@ -12,6 +12,7 @@ use vidalia_types::{Channel, DecodeError};
 use super::{
     frame::{FrameLengthError, FrameReader, get_max_frame_bytes},
     handshake::Session,
+    losses::{LossCounter, count_lost_segments},
     memory::QueuedFrame,
 };
 
@@ -88,6 +89,7 @@ pub struct Connection {
     socket: TcpStream,
     tls: rustls::Connection,
     frames: FrameReader,
+    losses: LossCounter,
     pub is_writable: bool,
     /// The end of the stream raises no further event, so a short read does not end the reading.
     is_closing: bool,
@@ -122,6 +124,7 @@ impl Connection {
             socket,
             tls,
             frames: FrameReader::new(get_max_frame_bytes(session.channel)),
+            losses: LossCounter::default(),
             is_writable: true,
             is_closing: false,
             is_outbound: session.is_outbound,
@@ -141,6 +144,11 @@ impl Connection {
 
     pub fn get_reassembly_bytes(&self) -> usize {
         self.frames.get_reassembly_bytes()
+    }
+
+    /// Returns the verdict of `LossCounter::record_sample`.
+    pub fn sample_losses(&mut self) -> bool {
+        self.losses.record_sample(count_lost_segments(&self.socket))
     }
 
     /// Records the readiness in `event`, and returns whether there is something to read.

@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, num::NonZeroU32};
 
 /// Precedes each message on a control connection. Both copies have the same one, and a message
-/// without a copy has `None`. Content cannot serve instead, because the protocols resend messages.
+/// that never has a copy has `None`. Content cannot serve instead, because the protocols resend messages.
 pub type CopyId = Option<NonZeroU32>;
 
 /// A copy that trails its original by more messages is delivered again, which the protocols tolerate.
@@ -19,7 +19,7 @@ impl CopyFilter {
         let Some(id) = id else {
             return true;
         };
-        if let Some(index) = self.0.iter().position(|other| *other == id) {
+        if let Some(index) = self.0.iter().rposition(|other| *other == id) {
             self.0.remove(index);
             return false;
         }

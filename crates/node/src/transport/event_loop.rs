@@ -22,6 +22,7 @@ use super::{
     frame::{encode_frame, get_max_frame_bytes},
     handshake::{HandshakeError, Handshaker, Session},
     link::Link,
+    losses::{self, RecentLosses},
     mailbox::{MailSender, Mailbox, Notifier, WAKE_TOKEN},
     memory::select_evictions,
     peers::PeerWatch,
@@ -86,6 +87,8 @@ pub struct EventLoop {
     copy_filters: BTreeMap<OperatorId, CopyFilter>,
     /// Starts at random, so that it does not repeat the unpaired ids of an earlier process.
     last_copy_id: u32,
+    recent_losses: RecentLosses,
+    next_loss_sample_at: Instant,
     readable_links: BTreeSet<LinkKey>,
     /// Readable links without message budget, until the next maintenance.
     throttled_links: BTreeSet<LinkKey>,
@@ -119,6 +122,8 @@ impl EventLoop {
             links: BTreeMap::new(),
             copy_filters: BTreeMap::new(),
             last_copy_id: rand::random(),
+            recent_losses: RecentLosses::default(),
+            next_loss_sample_at: Instant::now(),
             readable_links: BTreeSet::new(),
             throttled_links: BTreeSet::new(),
             unflushed_links: Vec::new(),
@@ -159,9 +164,9 @@ impl EventLoop {
     pub fn queue_message(&mut self, to: Recipient, message: &impl PeerMessage) {
         self.update_peers();
         let (channel, now) = (message.get_channel(), Instant::now());
-        let has_copy = channel == Channel::Control && message.is_urgent();
+        let is_urgent = channel == Channel::Control && message.is_urgent();
         self.last_copy_id = self.last_copy_id.wrapping_add(1);
-        let id: CopyId = NonZeroU32::new(self.last_copy_id).filter(|_| has_copy);
+        let id: CopyId = NonZeroU32::new(self.last_copy_id).filter(|_| is_urgent);
         let frame = match channel {
             Channel::Control => encode_frame(&(id, message), get_max_frame_bytes(channel)),
             _ => encode_frame(message, get_max_frame_bytes(channel)),
@@ -174,17 +179,22 @@ impl EventLoop {
             Recipient::Operator(operator) => (operator, operator),
             Recipient::All => (OperatorId(0), OperatorId(u16::MAX)),
         };
-        for channel in [channel]
+        let mut copied_peers = Vec::new();
+        for (key, link) in self.links.range_mut((channel, first)..=(channel, last)) {
+            if !link.peer.is_former || to != Recipient::All {
+                link.push_frame(&frame, to, now);
+                self.unflushed_links.push(*key);
+            }
+            let needs_copy = link.connection.is_none() || self.recent_losses.needs_copy(key.1);
+            copied_peers.extend((is_urgent && needs_copy && !link.peer.is_former).then_some(key.1));
+        }
+        for key in copied_peers
             .into_iter()
-            .chain(has_copy.then_some(Channel::ControlCopy))
+            .map(|peer| (Channel::ControlCopy, peer))
         {
-            let links = self.links.range_mut((channel, first)..=(channel, last));
-            for (key, link) in links {
-                if !link.peer.is_former || (to != Recipient::All && channel != Channel::ControlCopy)
-                {
-                    link.push_frame(&frame, to, now);
-                    self.unflushed_links.push(*key);
-                }
+            if let Some(link) = self.links.get_mut(&key) {
+                link.push_frame(&frame, to, now);
+                self.unflushed_links.push(key);
             }
         }
     }
@@ -240,12 +250,25 @@ impl EventLoop {
             self.next_maintenance_at = now + MAINTENANCE_INTERVAL;
             self.readable_links.append(&mut self.throttled_links);
             self.enforce_memory_budget(now);
+            self.sample_losses(now);
             for link in self.links.values_mut() {
                 link.check_timeouts(now);
                 dial_if_due(link, &self.context, &self.handshake_sender, now);
             }
         }
         Ok(())
+    }
+
+    pub(super) fn sample_losses(&mut self, now: Instant) {
+        if now < self.next_loss_sample_at || !self.channels.contains(&Channel::ControlCopy) {
+            return;
+        }
+        self.next_loss_sample_at = now + losses::SAMPLE_INTERVAL;
+        let members = self.links.values_mut().filter(|link| !link.peer.is_former);
+        let peers = members.filter_map(|link| {
+            (link.connection.as_mut()?.sample_losses()).then_some(link.operator)
+        });
+        self.recent_losses.record_losses(peers, now);
     }
 
     fn enforce_memory_budget(&mut self, now: Instant) {

@@ -14,6 +14,7 @@ mod handshake;
 mod handshake_limit;
 mod hello;
 mod link;
+mod losses;
 mod mailbox;
 mod memory;
 mod message;

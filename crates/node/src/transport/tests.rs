@@ -664,3 +664,25 @@ fn deliver_urgent_messages_once_although_either_connection_stalls() {
         assert_eq!(network.endpoints[1].inbox, expected);
     }
 }
+
+#[test]
+fn stop_copies_to_a_peer_without_recent_loss() {
+    let mut network = Network::start(2);
+    network.check_delivery(0, 1);
+    network.run_for(2 * SETTLING_TIME);
+    let count_copies = |network: &mut Network| {
+        let get_count = |network: &Network| {
+            network
+                .get_counters(0, Channel::ControlCopy)
+                .sent_messages
+                .get()
+        };
+        let previous_count = get_count(network);
+        network.check_delivery(0, 1);
+        get_count(network) - previous_count
+    };
+    assert!(count_copies(&mut network) > 0);
+    let event_loop = &mut network.endpoints[0].transport.event_loop;
+    event_loop.sample_losses(Instant::now() + Duration::from_secs(31));
+    assert_eq!(count_copies(&mut network), 0);
+}
