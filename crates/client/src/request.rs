@@ -55,8 +55,9 @@ impl SignedRequest {
 
     pub(crate) fn has_valid_signature(&self) -> bool {
         RawRequest::parse(&self.bytes).is_ok_and(|request| {
-            let (key, signature) = (request.get_public_key(), request.get_signature());
-            verify_signature(&key, REQUEST_NAMESPACE, &self.id.0, &signature)
+            (request.iterate_signatures(self.id)).all(|(key, id, signature)| {
+                verify_signature(&key, REQUEST_NAMESPACE, &id.0, &signature)
+            })
         })
     }
 }

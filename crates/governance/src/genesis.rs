@@ -26,6 +26,8 @@ pub enum GenesisError {
     SitesWithTestState,
     #[error("warehouse_key of site {0:?} is not a valid key")]
     WarehouseKey(String),
+    #[error("recovery_key of site {0:?} is not a valid key, or is its warehouse_key")]
+    RecoveryKey(String),
     #[error(transparent)]
     Text(#[from] IdentityError),
     #[error("invalid operators: {0}")]
@@ -66,6 +68,11 @@ fn check_sites(sites: &[SiteDefinition], parameters: &Parameters) -> Result<(), 
         check_text("site name", &site.name)?;
         if !is_valid_account_key(&site.warehouse_key) {
             return Err(GenesisError::WarehouseKey(site.name.clone()));
+        }
+        if (site.recovery_key)
+            .is_some_and(|key| !is_valid_account_key(&key) || key == site.warehouse_key)
+        {
+            return Err(GenesisError::RecoveryKey(site.name.clone()));
         }
         receipt_quota = receipt_quota.saturating_add(site.limits.receipt_quota);
         account_quota = account_quota.saturating_add(site.limits.account_quota.into());

@@ -25,6 +25,12 @@ pub const EXPENSIVE_OPERATION_INTERVAL_MS: u64 = 1_000;
 pub trait SiteTable {
     fn add_site(&mut self, site: &SiteDefinition) -> Result<(), Outcome>;
     fn set_site_limits(&mut self, site: SiteId, limits: SiteLimits) -> Result<(), Outcome>;
+    fn set_site_keys(
+        &mut self,
+        site: SiteId,
+        key: PublicKey,
+        recovery_key: Option<PublicKey>,
+    ) -> Result<(), Outcome>;
 }
 
 /// What the ledger records about a current or incoming operator, besides its identity.

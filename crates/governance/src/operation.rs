@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 use vidalia_crypto::{SigningKey, verify_signature};
 use vidalia_types::{
     ByteString, Checkpoint, EncryptionKey, Epoch, Hash, Operation, OperatorId, OperatorIdentity,
-    ParameterOverride, ProtocolVersion, PublicSharing, RegistryId, RequestBody, Signature, Signer,
-    SiteDefinition, SiteId, SiteLimits, encode, hash_leaf, limits::FORMAT_VERSION,
+    ParameterOverride, ProtocolVersion, PublicKey, PublicSharing, RegistryId, RequestBody,
+    Signature, Signer, SiteDefinition, SiteId, SiteLimits, encode, hash_leaf,
+    limits::FORMAT_VERSION,
 };
 
 use crate::identity::{IdentityError, verify_identity_signature};
@@ -57,6 +58,12 @@ pub enum Change {
     ProtocolVersion(ProtocolVersion),
     /// Sets a parameter from the next epoch, and starts a resharing unless one is running.
     Parameter(ParameterOverride),
+    /// Replaces both keys of a site's warehouse, which deletes its delegates.
+    SiteKeys {
+        site: SiteId,
+        key: PublicKey,
+        recovery_key: Option<PublicKey>,
+    },
 }
 
 impl Change {
@@ -75,7 +82,8 @@ impl Change {
             (Self::Address { operator: left, .. }, Self::Address { operator, .. }) => {
                 left == operator
             }
-            (Self::SiteLimits { site: left, .. }, Self::SiteLimits { site, .. }) => left == site,
+            (Self::SiteLimits { site: left, .. }, Self::SiteLimits { site, .. })
+            | (Self::SiteKeys { site: left, .. }, Self::SiteKeys { site, .. }) => left == site,
             (Self::Parameter(left), Self::Parameter(right)) => left.name == right.name,
             _ => self == applied,
         }
@@ -84,6 +92,11 @@ impl Change {
     /// Returns the protocol version that introduced the change.
     pub fn get_first_version(&self) -> ProtocolVersion {
         match self {
+            Self::AddSite(SiteDefinition {
+                recovery_key: Some(_),
+                ..
+            })
+            | Self::SiteKeys { .. } => ProtocolVersion::V4,
             Self::Membership { .. }
             | Self::Address { .. }
             | Self::AddSite(_)

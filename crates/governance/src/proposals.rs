@@ -152,7 +152,7 @@ impl Governance {
                 Ok(check_addresses(peer_address, api_url)?)
             }
             Change::AddSite(site) => Ok(check_text("site name", &site.name)?),
-            Change::SiteLimits { .. } | Change::Refresh => Ok(()),
+            Change::SiteLimits { .. } | Change::SiteKeys { .. } | Change::Refresh => Ok(()),
             Change::ProtocolVersion(version) => self.check_next_version(*version),
             Change::Parameter(change) => self.check_parameter(change).map(drop),
         }
@@ -315,6 +315,11 @@ impl Governance {
             }
             Change::AddSite(site) => sites.add_site(site)?,
             Change::SiteLimits { site, limits } => sites.set_site_limits(*site, *limits)?,
+            Change::SiteKeys {
+                site,
+                key,
+                recovery_key,
+            } => sites.set_site_keys(*site, *key, *recovery_key)?,
             Change::Refresh => state.is_refresh_approved = true,
             Change::ProtocolVersion(version) => self.schedule_version(*version),
             Change::Parameter(change) => self

@@ -173,6 +173,17 @@ impl SiteTable for Vec<SiteDefinition> {
             .limits = limits;
         Ok(())
     }
+
+    fn set_site_keys(
+        &mut self,
+        site: SiteId,
+        key: vidalia_types::PublicKey,
+        recovery_key: Option<vidalia_types::PublicKey>,
+    ) -> Result<(), Outcome> {
+        let site = self.get_mut(site.0 as usize).ok_or(Outcome::UnknownSite)?;
+        (site.warehouse_key, site.recovery_key) = (key, recovery_key);
+        Ok(())
+    }
 }
 
 /// A governance state and the block that it is executing.

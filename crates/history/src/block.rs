@@ -8,9 +8,7 @@ use vidalia_types::{
 };
 use vidalia_verify::iterate_changes;
 
-use crate::{
-    HistoryError, HistoryResult, reconstruction::recover_ids, requests::iterate_executed_requests,
-};
+use crate::{HistoryError, HistoryResult, reconstruction::recover_ids};
 
 pub(crate) struct ExecutedBlock {
     pub(crate) execution: ExecutionRecord,
@@ -61,9 +59,7 @@ impl ExecutedBlock {
     pub(crate) fn visit_requests(&self, mut visit: impl FnMut(&ExecutedRequest)) {
         let mut details = self.details.iter().copied().peekable();
         let mut changes = Vec::new();
-        for ((raw, outcome), index) in
-            iterate_executed_requests(&self.execution, &self.batches).zip(0..)
-        {
+        for ((raw, outcome), index) in self.execution.iterate_requests(&self.batches).zip(0..) {
             let detail = details
                 .next_if(|detail| detail.result_index == index)
                 .unwrap_or_default();

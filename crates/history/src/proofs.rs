@@ -12,7 +12,6 @@ use crate::{
     entry::Key,
     index::{MAX_HEIGHTS, Searched},
     rebuild_results,
-    requests::iterate_executed_requests,
 };
 
 /// A page of a title ends once its requests have this many bytes, or 64 short requests.
@@ -50,7 +49,7 @@ fn prove_requests(
     let build_error = || HistoryError::Ambiguous(record.height);
     let results = rebuild_results(&block.execution, &block.batches).ok_or_else(build_error)?;
     let leaves = hash_leaves(results.iter().map(encode));
-    let requests = Vec::from_iter(iterate_executed_requests(&block.execution, &block.batches));
+    let requests = Vec::from_iter(block.execution.iterate_requests(&block.batches));
     let block_path = tree.read_path(record.height)?;
     let prove_request = |&index: &usize| {
         let (mut path, (raw, _)) = (Vec::new(), requests[index]);

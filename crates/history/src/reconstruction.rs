@@ -191,7 +191,7 @@ fn find_next_account(log: &LogReader, mut height: Height) -> HistoryResult<Optio
     while let Some(execution) = log.read_execution(height.get_next())? {
         let first_account = match execution.details {
             ResultDetails::FirstIds { first_account, .. } => Some(first_account),
-            ResultDetails::Listed(details) => {
+            ResultDetails::Listed(details) | ResultDetails::Extended(details, _) => {
                 (details.iter().map(|detail| detail.first_account)).find(|id| *id != AccountId(0))
             }
         };
@@ -211,7 +211,9 @@ pub(crate) fn recover_ids(
     batches: &[Batch],
 ) -> HistoryResult<Vec<ResultDetail>> {
     let (first_receipt, first_account) = match &execution.details {
-        ResultDetails::Listed(details) => return Ok(details.clone()),
+        ResultDetails::Listed(details) | ResultDetails::Extended(details, _) => {
+            return Ok(details.clone());
+        }
         ResultDetails::FirstIds {
             first_receipt,
             first_account,

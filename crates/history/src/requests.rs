@@ -2,19 +2,8 @@
 
 use vidalia_types::{
     AccountId, Batch, ExecutionRecord, Outcome, RawRequest, ReceiptId, RequestBody, RequestResult,
-    decode, split_payload,
+    decode,
 };
-
-/// Iterates over the requests of `batches` that have an outcome in `execution`.
-pub(crate) fn iterate_executed_requests<'a>(
-    execution: &'a ExecutionRecord,
-    batches: impl IntoIterator<Item = &'a Batch>,
-) -> impl Iterator<Item = (RawRequest<'a>, Outcome)> {
-    (batches.into_iter())
-        .flat_map(|batch| split_payload(&batch.payload).flatten())
-        .zip(&execution.outcomes)
-        .filter_map(|(bytes, outcome)| RawRequest::parse(bytes).ok().zip(*outcome))
-}
 
 /// Returns the body of each executed request, and its result without a `ResultDetail`. Returns
 /// `None` if a request that does not decode has an outcome.
@@ -34,7 +23,8 @@ pub(crate) fn decode_executed_requests<'a>(
         };
         Some((result, body))
     };
-    iterate_executed_requests(execution, batches)
+    execution
+        .iterate_requests(batches)
         .map(decode_request)
         .collect()
 }

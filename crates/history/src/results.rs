@@ -20,7 +20,7 @@ pub fn rebuild_results<'a>(
     let requests = decode_executed_requests(execution, batches)?;
     let expected = execution.digest.record.results;
     let results = match &execution.details {
-        ResultDetails::Listed(details) => {
+        ResultDetails::Listed(details) | ResultDetails::Extended(details, _) => {
             let mut results = Vec::from_iter(requests.into_iter().map(|(result, _)| result));
             for detail in details {
                 let result = results.get_mut(detail.result_index as usize)?;

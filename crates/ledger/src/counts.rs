@@ -65,7 +65,10 @@ fn visit_counts(record: &ReceiptRecord, mut visit: impl FnMut(AccountId, usize))
     let receipt = record.to_receipt(ReceiptId(0));
     if receipt.status == ReceiptStatus::Active {
         visit(receipt.holder, HELD);
-        if let Some(pledgee) = receipt.pledgee {
+        if let Some(pledgee) = receipt
+            .pledgee
+            .filter(|id| *id != vidalia_types::LEDGER_ACCOUNT)
+        {
             visit(pledgee, PLEDGED);
         }
     }

@@ -4,17 +4,13 @@ use std::sync::Arc;
 
 use vidalia_governance::Governance;
 use vidalia_types::{
-    AccountId, Block, Operation, OperatorId, Outcome, ParsedBatch, PublicKey, RawRequest,
-    ReceiptId, RequestBody, RequestId, RequestResult, Signer, decode,
-    limits::{FORMAT_VERSION, MAX_EXPIRY_MS, MAX_OPERATIONS},
+    Block, InnerRequest, Operation, OperatorId, Outcome, ParsedBatch, PublicKey, RawRequest,
+    RequestBody, RequestId, RequestResult, Signer, decode,
+    limits::{FORMAT_VERSION, MAX_EXPIRY_MS},
 };
 
 use crate::{
-    KeyRole,
-    error::require,
-    keys::{KeyCheckBudget, count_new_keys},
-    records::ResultRecord,
-    tables::Tables,
+    extensions::InnerResult, keys::KeyCheckBudget, records::ResultRecord, tables::Tables,
     window::ResultWindow,
 };
 
@@ -30,24 +26,26 @@ struct Request<'a> {
     body: RequestBody,
 }
 
-/// The index of a rejected operation, and the reason.
-type Rejection = (usize, Outcome);
-
 /// The state that the requests of `block` change.
 pub(crate) struct Execution<'a> {
     pub(crate) block: &'a Block,
     pub(crate) tables: &'a mut Tables,
     pub(crate) governance: &'a mut Governance,
     pub(crate) window: &'a mut ResultWindow,
+    /// Receives the legs and the derived requests.
+    pub(crate) inner_requests: &'a mut Vec<InnerRequest>,
+    /// Whether the system tree has the portfolio counts, which the system table must follow.
+    pub(crate) has_counts: bool,
 }
 
 impl Execution<'_> {
     /// Returns the outcome of each request of `batches`; `None` for a skipped one.
     pub(crate) fn execute_batches(mut self, batches: &[Arc<ParsedBatch>]) -> Vec<Option<Outcome>> {
         let request_count = batches.iter().map(|batch| batch.get_request_count()).sum();
-        self.tables.rules = *self.governance.get_rules();
+        (self.tables).begin_block(self.block, self.governance, self.has_counts);
         self.window
             .begin_block(&self.tables.rules, self.block.timestamp_ms, request_count);
+        self.push_inner_results();
         let mut outcomes = Vec::with_capacity(request_count);
         let mut requests = batches.iter().flat_map(|batch| {
             std::iter::repeat(batch.get_batch().header.lane).zip(batch.iterate_requests())
@@ -113,42 +111,41 @@ impl Execution<'_> {
         request: &Request,
         key_checks: &mut KeyCheckBudget,
     ) -> Option<Outcome> {
-        let operations = &request.body.operations;
-        let key_count = count_new_keys(operations);
-        let (Signer::Account(id), 1..) = (request.body.signer, key_count) else {
-            return self.execute_request(request).map(|(_, outcome)| outcome);
+        let keys = self.tables.count_new_keys(&request.body.operations);
+        let (Signer::Account(id), 1..) = (request.body.signer, keys.total) else {
+            return self.execute_request(request);
         };
-        let sender = match self.tables.get_account(id) {
-            Some(account) if account.key != request.key => (id, KeyRole::Recovery),
-            _ => (id, KeyRole::Signing),
-        };
-        if !key_checks.has_room(request.lane, sender, key_count) {
+        let sender = (id, self.tables.classify_key(id, &request.key));
+        if !key_checks.has_room(request.lane, sender, keys.total) {
             return None;
         }
-        let (operation_index, outcome) = self.execute_request(request)?;
+        self.tables.checked_key_count = 0;
+        let outcome = self.execute_request(request)?;
         let unproductive_count = match outcome {
-            Outcome::Committed => (operations.iter().position(is_rotation))
-                .map_or(0, |index| count_new_keys(&operations[index..=index])),
-            _ => count_checked_keys(operations, (operation_index, outcome)),
+            Outcome::Committed => keys.total - keys.productive,
+            _ => self.tables.checked_key_count,
         };
         key_checks.charge_checks(request.lane, sender, unproductive_count);
         Some(outcome)
     }
 
     #[inline]
-    fn execute_request(&mut self, request: &Request) -> Option<(usize, Outcome)> {
+    fn execute_request(&mut self, request: &Request) -> Option<Outcome> {
         if !self
             .window
             .admit_request(request.id, request.body.expires_at_ms)
         {
             return None;
         }
-        let next_receipt = self.tables.get_next_receipt_id();
-        let next_account = self.tables.get_next_account_id();
+        let next_ids = self.tables.get_next_ids();
         let (block, governance) = (self.block, &mut *self.governance);
+        let operations = request.body.operations.as_slice();
+        let has_committed = |id: &RequestId| self.window.has_committed(id);
         let applied = (self.tables).apply_atomically(|tables| match request.body.signer {
-            Signer::Account(signer) => apply_account_request(tables, self.window, signer, request),
-            Signer::Operator(signer) => match request.body.operations.as_slice() {
+            Signer::Account(signer) => {
+                tables.apply_account_request((signer, &request.key), operations, &has_committed)
+            }
+            Signer::Operator(signer) => match operations {
                 [Operation::Governance(payload)] => governance
                     .apply_request(block, signer, &request.key, &payload.0, tables)
                     .map_err(|outcome| (0, outcome)),
@@ -156,67 +153,33 @@ impl Execution<'_> {
             },
         });
         let (operation_index, outcome) = applied.err().unwrap_or((0, Outcome::Committed));
-        let has_new_receipts = self.tables.get_next_receipt_id() > next_receipt;
-        let has_new_accounts = self.tables.get_next_account_id() > next_account;
+        // A submission names the first ids of all its legs.
+        let (first_receipt, first_account) = self.tables.select_created_ids(next_ids);
         self.window
             .push_result(ResultRecord::from_result(&RequestResult {
                 request_id: *request.id,
                 expires_at_ms: request.body.expires_at_ms,
                 outcome,
                 operation_index: operation_index as u8,
-                first_receipt: if has_new_receipts {
-                    next_receipt
-                } else {
-                    ReceiptId(0)
-                },
-                first_account: if has_new_accounts {
-                    next_account
-                } else {
-                    AccountId(0)
-                },
+                first_receipt,
+                first_account,
             }));
-        Some((operation_index, outcome))
+        if !self.tables.extensions.inner_results.is_empty() {
+            self.push_inner_results();
+        }
+        Some(outcome)
     }
-}
 
-#[inline]
-fn apply_account_request(
-    tables: &mut Tables,
-    window: &ResultWindow,
-    signer: AccountId,
-    request: &Request,
-) -> Result<(), Rejection> {
-    let operations = &request.body.operations;
-    // `KeyCheckBudget` charges a committed request for one rotation.
-    let rotations = (operations.iter()).filter(|operation| is_rotation(operation));
-    require(
-        (1..=MAX_OPERATIONS).contains(&operations.len()) && rotations.count() <= 1,
-        (0, Outcome::InvalidOperation),
-    )?;
-    let signer = (tables.get_account(signer))
-        .filter(|account| account.key == request.key || account.recovery_key == Some(request.key))
-        .ok_or((0, Outcome::WrongKey))?;
-    operations
-        .iter()
-        .enumerate()
-        .try_for_each(|(index, operation)| {
-            let result = if let Operation::After(id) = operation
-                && index == 0
-                && request.key == signer.key
-            {
-                require(window.has_committed(id), Outcome::VersionConflict)
-            } else {
-                tables.apply_operation(&signer, &request.key, operation)
-            };
-            result.map_err(|outcome| (index, outcome))
-        })
-}
-
-fn is_rotation(operation: &Operation) -> bool {
-    matches!(operation, Operation::RotateKey { .. })
-}
-
-/// Returns the number of keys that were checked before `operations` were rejected.
-fn count_checked_keys(operations: &[Operation], (index, outcome): Rejection) -> usize {
-    count_new_keys(&operations[..index + usize::from(outcome == Outcome::InvalidKey)])
+    #[cold]
+    fn push_inner_results(&mut self) {
+        for InnerResult { key, body, result } in self.tables.extensions.inner_results.drain(..) {
+            let record = ResultRecord::from_result(&result);
+            let result_index = (self.window).push_inner_result(record, self.block.timestamp_ms);
+            (self.inner_requests).push(InnerRequest {
+                result_index,
+                key,
+                body,
+            });
+        }
+    }
 }

@@ -52,6 +52,7 @@ fn build_system_state(genesis: &Genesis) -> LedgerResult<SystemState> {
         blocks: Frontier::default(),
         governance: GovernanceTree::new(Governance::from_genesis(genesis)?),
         counts: None,
+        table: Default::default(),
     })
 }
 

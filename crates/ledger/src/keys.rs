@@ -6,7 +6,7 @@ use std::{
 };
 
 use vidalia_crypto::{derive_test_account_key, is_valid_account_key};
-use vidalia_types::{AccountId, Genesis, Operation, OperatorId, Outcome, PublicKey};
+use vidalia_types::{AccountId, Genesis, OperatorId, Outcome, PublicKey};
 
 use crate::{KeyRole, error::require};
 
@@ -43,14 +43,6 @@ pub(crate) fn check_account_keys(
         is_allowed(key) && recovery_key.is_none_or(is_allowed),
         Outcome::InvalidKey,
     )
-}
-
-/// Returns the number of keys that `operations` give to accounts.
-#[inline]
-pub(crate) fn count_new_keys(operations: &[Operation]) -> usize {
-    (operations.iter())
-        .map(|operation| operation.get_definition().new_key_count)
-        .sum()
 }
 
 /// The key checks of one block that no account quota bounds: those of rotations and of rejected

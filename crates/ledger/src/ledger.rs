@@ -70,7 +70,10 @@ impl Ledger {
             summary,
             shared: Arc::new(SharedState {
                 context: context.clone(),
-                signer_keys: RwLock::new(SignerKeys::new(tables.accounts.get_records())),
+                signer_keys: RwLock::new(SignerKeys::new(
+                    tables.accounts.get_records(),
+                    system.table.clone(),
+                )),
                 tables: RwLock::new(tables),
                 window: RwLock::new(window),
                 counts: RwLock::new(counts),
@@ -106,6 +109,7 @@ impl Ledger {
             sites: tables.sites.get_list().clone(),
             governance: self.system.governance.clone(),
             system_leaves: self.system.hash_leaves(recent.blocks.len()),
+            system_table: self.system.table.clone(),
             counts_commitment: self.system.counts,
             counts: self.counts_view.clone(),
         };
@@ -170,11 +174,14 @@ impl Ledger {
         let mut window = self.shared.window.write();
         let frontier =
             is_frontier_height(block.height).then(|| self.system.blocks.get_roots().to_vec());
+        let mut inner_requests = Vec::new();
         let execution = Execution {
             block,
             tables: &mut tables,
             governance: &mut self.working_governance,
             window: &mut window,
+            inner_requests: &mut inner_requests,
+            has_counts: self.system.counts.is_some(),
         };
         let outcomes = execution.execute_batches(batches);
         let results = window.take_results();
@@ -183,7 +190,7 @@ impl Ledger {
 
         let details =
             (results.iter().zip(0..)).filter_map(|(result, index)| result.get_detail(index));
-        let details = ResultDetails::Listed(details.collect());
+        let details = ResultDetails::from_lists(details.collect(), inner_requests);
         let results = ResultTree::new(results);
         let record = BlockRecord {
             height: block.height,
@@ -197,6 +204,8 @@ impl Ledger {
         self.pending_counts.update(&tables.receipts);
         tables.record_changes(block);
         self.terms_store.append(&tables.commit())?;
+        self.system.table = tables.extensions.table.get_view().clone();
+        self.shared.signer_keys.write().system_table = self.system.table.clone();
         self.summary = self.system.build_summary(&tables, window_block_count);
         let digest = BlockDigest {
             registry_id: self.system.registry_id,

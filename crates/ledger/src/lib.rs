@@ -9,14 +9,20 @@
     clippy::unwrap_used
 )]
 
+mod account_keys;
 mod block_proofs;
 mod changes;
 mod counts;
+mod deals;
+mod delegates;
 mod error;
 mod execution;
+mod extensions;
 mod genesis;
 mod keys;
 mod ledger;
+mod locks;
+mod operation_lists;
 mod operations;
 mod packing;
 mod queries;
@@ -24,13 +30,17 @@ mod quota_sums;
 mod quotas;
 mod reader;
 mod records;
+mod requests;
 mod seen_ids;
 mod shared_state;
 mod signer_keys;
+mod site_changes;
 mod sites;
 mod snapshot;
 mod splits;
 mod state;
+mod system_proofs;
+mod system_table;
 mod tables;
 mod terms;
 mod views;

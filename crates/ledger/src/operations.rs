@@ -4,14 +4,13 @@
 
 use vidalia_types::{
     Account, AccountId, Issuance, Operation, Outcome, ProtocolVersion, PublicKey, Receipt,
-    ReceiptStatus, SignerRole, Terms, VersionedReceipt,
+    ReceiptId, ReceiptStatus, SignerRole, Terms, VersionedReceipt,
     limits::{MAX_QUANTITY, MAX_SPLIT_PARTS, MAX_TERMS_BYTES},
 };
 
 use crate::{
     error::require,
-    keys::check_account_keys,
-    records::{AccountRecord, ReceiptRecord},
+    records::ReceiptRecord,
     sites::{add_outstanding, subtract_outstanding},
     splits::check_split_limits,
     tables::Tables,
@@ -37,15 +36,15 @@ impl Tables {
             Operation::Transfer { .. }
             | Operation::Pledge { .. }
             | Operation::Release { .. }
-            | Operation::Enforce { .. } => _ = self.change_receipt(id, operation)?,
+            | Operation::Enforce { .. } => _ = self.change_receipt::<false>(id, operation)?,
             Operation::Cancel { .. } => {
-                let receipt = self.change_receipt(id, operation)?;
+                let receipt = self.change_receipt::<false>(id, operation)?;
                 subtract_outstanding(self.sites.edit_site(receipt.site)?, &receipt)?;
                 (self.active.edit_counts(receipt.site))
                     .retire_receipt(self.splits.is_part(&receipt));
             }
             Operation::Split { quantities, .. } => {
-                let receipt = self.change_receipt(id, operation)?;
+                let receipt = self.change_receipt::<false>(id, operation)?;
                 self.create_parts(receipt, quantities)?;
             }
             Operation::Issue(issuance) => self.issue_receipt(id, issuance)?,
@@ -61,9 +60,8 @@ impl Tables {
                     may_change_recovery || *recovery_key == signer.recovery_key,
                     Outcome::WrongKey,
                 )?;
-                check_account_keys(&self.genesis, id, *new_key, *recovery_key)?;
-                let record = AccountRecord::new(*new_key, *recovery_key);
-                self.accounts.set_record(id.0 as usize, record);
+                self.check_keys(id, *new_key, *recovery_key)?;
+                self.set_keys(id, *new_key, *recovery_key);
             }
             Operation::Governance(_) | Operation::After(_) => {
                 return Err(Outcome::InvalidOperation);
@@ -72,9 +70,10 @@ impl Tables {
         Ok(())
     }
 
-    /// Applies the `ReceiptRule` of `operation`, and returns the changed receipt.
+    /// Applies the `ReceiptRule` of `operation`, and returns the changed receipt. Only the operation
+    /// of a lock can name a recipient that is no account.
     #[inline(always)]
-    fn change_receipt(
+    pub(crate) fn change_receipt<const IS_LOCK: bool>(
         &mut self,
         signer: AccountId,
         operation: &Operation,
@@ -89,7 +88,9 @@ impl Tables {
                     || !self.rules.has_version(ProtocolVersion::V2),
                 Outcome::QuotaExceeded,
             )?;
-            self.check_account(recipient)?;
+            if !IS_LOCK {
+                self.check_account(recipient)?;
+            }
         }
         let parties = rule.assign_parties(signer, definition.recipient);
         let receipt = rule.apply_to_receipt(receipt, signer, parties);
@@ -98,21 +99,33 @@ impl Tables {
         Ok(receipt)
     }
 
+    #[inline(always)]
+    pub(crate) fn get_active_receipt(&self, id: ReceiptId) -> Result<Receipt, Outcome> {
+        let receipt = self.get_receipt(id).ok_or(Outcome::UnknownReceipt)?;
+        require(
+            receipt.status == ReceiptStatus::Active,
+            Outcome::ReceiptRetired,
+        )
+        .map(|()| receipt)
+    }
+
     /// Returns the receipt that `target` names, if `signer` may change it in `role`.
     #[inline(always)]
-    fn authorize_receipt(
+    pub(crate) fn authorize_receipt(
         &self,
         target: &VersionedReceipt,
         signer: AccountId,
         role: SignerRole,
     ) -> Result<Receipt, Outcome> {
-        let receipt = self.get_receipt(target.id).ok_or(Outcome::UnknownReceipt)?;
-        require(
-            receipt.status == ReceiptStatus::Active,
-            Outcome::ReceiptRetired,
-        )?;
+        let receipt = self.get_active_receipt(target.id)?;
         match role {
-            SignerRole::Pledgee => require(receipt.pledgee == Some(signer), Outcome::NotPledgee)?,
+            SignerRole::Pledgee => {
+                require(receipt.pledgee == Some(signer), Outcome::NotPledgee)?;
+                require(
+                    !self.extensions.table.is_locked(receipt.id),
+                    Outcome::Pledged,
+                )?;
+            }
             SignerRole::Holder | SignerRole::HoldingWarehouse => {
                 require(receipt.holder == signer, Outcome::NotHolder)?;
                 require(receipt.pledgee.is_none(), Outcome::Pledged)?;

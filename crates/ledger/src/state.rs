@@ -11,6 +11,7 @@ use vidalia_types::{
 };
 
 use crate::{
+    system_table::SystemView,
     tables::Tables,
     window::{ResultWindow, hash_block_record},
 };
@@ -35,13 +36,14 @@ pub(crate) fn hash_system_leaves(
     window_block_count: usize,
     governance: &TreeHead,
     counts: Option<&CountsCommitment>,
+    table: Option<TreeHead>,
 ) -> Vec<Hash> {
     let leaves = [
         encode(position),
         encode(&(window_block_count as u64)),
         encode(governance),
     ];
-    hash_leaves(leaves.into_iter().chain(counts.map(encode)))
+    hash_leaves((leaves.into_iter().chain(counts.map(encode))).chain(table.as_ref().map(encode)))
 }
 
 /// The governance state after a block, and its tree.
@@ -69,6 +71,8 @@ pub(crate) struct SystemState {
     pub(crate) governance: GovernanceTree,
     /// Absent until a block of protocol version 2 starts a period.
     pub(crate) counts: Option<CountsCommitment>,
+    /// The system table as of the last commit of the tables.
+    pub(crate) table: SystemView,
 }
 
 impl SystemState {
@@ -95,7 +99,13 @@ impl SystemState {
 
     pub(crate) fn hash_leaves(&self, window_block_count: usize) -> Vec<Hash> {
         let (governance, counts) = (&self.governance.head, self.counts.as_ref());
-        hash_system_leaves(&self.position, window_block_count, governance, counts)
+        hash_system_leaves(
+            &self.position,
+            window_block_count,
+            governance,
+            counts,
+            self.table.get_head(),
+        )
     }
 
     /// Returns the summary of this state together with the committed `tables`.

@@ -2,17 +2,16 @@
 
 use std::sync::Arc;
 
-use vidalia_governance::SiteTable;
 use vidalia_merkle::{LogTree, RecordTree, hash_leaves};
 use vidalia_types::{
-    Account, AccountId, Genesis, Outcome, Parameters, ProtocolVersion, PublicKey, Receipt,
-    ReceiptId, Rules, Site, SiteDefinition, SiteId, SiteLimits, Terms, encode,
-    limits::{MAX_SITE_NAME_BYTES, MAX_SITES},
+    Account, AccountId, Genesis, LEDGER_ACCOUNT, Outcome, Parameters, ProtocolVersion, PublicKey,
+    Receipt, ReceiptId, Rules, Site, SiteId, Terms, encode, limits::MAX_SITES,
 };
 
 use crate::{
     changes::ChangeLog,
     error::require,
+    extensions::Extensions,
     keys::check_account_keys,
     queries::{Holdings, RecentChanges, SiteIndex},
     quotas::{ActiveIndex, is_within_lifetime_limit},
@@ -42,6 +41,9 @@ pub(crate) struct Tables {
     pub(crate) terms: LogTree,
     /// Terms issued since the last commit.
     pub(crate) new_terms: Vec<Terms>,
+    pub(crate) extensions: Extensions,
+    /// The keys that `check_keys` has validated since its last reset. No rollback lowers it.
+    pub(crate) checked_key_count: usize,
     pub(crate) splits: SplitIndex,
     pub(crate) active: ActiveIndex,
     pub(crate) site_index: SiteIndex,
@@ -65,6 +67,8 @@ impl Tables {
         });
         Self {
             rules: genesis.get_initial_rules(),
+            extensions: Extensions::new(genesis.compute_registry_id()),
+            checked_key_count: 0,
             splits,
             genesis,
             receipts,
@@ -130,13 +134,24 @@ impl Tables {
         AccountId(self.accounts.get_records().len() as u32)
     }
 
+    pub(crate) fn check_keys(
+        &mut self,
+        id: AccountId,
+        key: PublicKey,
+        recovery_key: Option<PublicKey>,
+    ) -> Result<(), Outcome> {
+        self.checked_key_count += 1 + usize::from(recovery_key.is_some());
+        check_account_keys(&self.genesis, id, key, recovery_key)
+    }
+
     pub(crate) fn add_account(
         &mut self,
         key: PublicKey,
         recovery_key: Option<PublicKey>,
     ) -> Result<AccountId, Outcome> {
         let id = self.get_next_account_id();
-        check_account_keys(&self.genesis, id, key, recovery_key)?;
+        require(id < LEDGER_ACCOUNT, Outcome::QuotaExceeded)?;
+        self.check_keys(id, key, recovery_key)?;
         self.accounts
             .push_record(AccountRecord::new(key, recovery_key));
         Ok(id)
@@ -158,10 +173,12 @@ impl Tables {
         let receipts = self.receipts.create_savepoint();
         let accounts = self.accounts.create_savepoint();
         let new_terms_count = self.new_terms.len();
+        let extensions = self.extensions.create_savepoint();
         self.begin_request();
         apply(self).inspect_err(|_| {
             self.receipts.roll_back(receipts);
             self.accounts.roll_back(accounts);
+            self.extensions.roll_back(extensions);
             self.sites.roll_back();
             self.splits.roll_back();
             self.active.roll_back();
@@ -190,73 +207,9 @@ impl Tables {
         self.accounts.release_savepoints();
         self.begin_request();
         self.sites.commit();
+        self.extensions.table.commit();
         self.terms
             .append(&hash_leaves(self.new_terms.iter().map(encode)));
         std::mem::take(&mut self.new_terms)
-    }
-
-    /// Checks that the quotas, or the receipts of a site that has more, stay within the registry's
-    /// capacity if `site` has `limits` and `receipt_count`.
-    fn check_capacity(
-        &self,
-        site: SiteId,
-        limits: SiteLimits,
-        receipt_count: u64,
-    ) -> Result<(), Outcome> {
-        let others = (self.sites.get_list().sites.iter()).filter(|other| other.id != site);
-        let sites = others
-            .map(|other| (other.limits, other.receipt_count))
-            .chain([(limits, receipt_count)]);
-        let (receipt_quota, account_quota) = sites.fold((0u64, 0u32), |sums, (limits, count)| {
-            (
-                sums.0.saturating_add(limits.receipt_quota.max(count)),
-                sums.1.saturating_add(limits.account_quota),
-            )
-        });
-        require(
-            receipt_quota <= get_receipt_capacity(&self.rules.parameters)
-                && account_quota <= get_account_capacity(&self.rules.parameters),
-            Outcome::CapacityExceeded,
-        )
-    }
-}
-
-impl SiteTable for Tables {
-    fn add_site(&mut self, definition: &SiteDefinition) -> Result<(), Outcome> {
-        let site_count = self.sites.get_list().sites.len();
-        let id = SiteId(site_count as u32);
-        require(
-            definition.name.len() <= MAX_SITE_NAME_BYTES,
-            Outcome::InvalidOperation,
-        )?;
-        require(site_count < MAX_SITES, Outcome::CapacityExceeded)?;
-        self.check_capacity(id, definition.limits, 0)?;
-        let warehouse = self.add_account(definition.warehouse_key, None)?;
-        self.sites.push_site(Site {
-            id,
-            name: definition.name.clone(),
-            warehouse,
-            limits: definition.limits,
-            next_serial: 0,
-            receipt_count: 0,
-            account_count: 0,
-            totals: Vec::new(),
-        });
-        Ok(())
-    }
-
-    fn set_site_limits(&mut self, id: SiteId, limits: SiteLimits) -> Result<(), Outcome> {
-        let site = self.sites.get_site(id)?;
-        let used_count = match self.rules.has_version(ProtocolVersion::V2) {
-            true => self.active.get_counts(id).get_total(),
-            false => site.receipt_count,
-        };
-        require(
-            limits.receipt_quota >= used_count && limits.account_quota >= site.account_count,
-            Outcome::QuotaExceeded,
-        )?;
-        self.check_capacity(id, limits, site.receipt_count)?;
-        self.sites.set_limits(id, limits)?;
-        Ok(())
     }
 }

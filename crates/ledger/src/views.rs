@@ -31,6 +31,7 @@ pub(crate) struct StateView {
     pub(crate) sites: Arc<SiteList>,
     pub(crate) governance: crate::state::GovernanceTree,
     pub(crate) system_leaves: Vec<Hash>,
+    pub(crate) system_table: crate::system_table::SystemView,
     pub(crate) counts_commitment: Option<CountsCommitment>,
     /// Absent if the counted state precedes the loaded snapshot.
     pub(crate) counts: Option<CountsView>,

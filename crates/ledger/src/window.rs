@@ -195,6 +195,20 @@ impl ResultWindow {
         self.pending.push(record);
     }
 
+    /// Appends the result of a leg or a derived request, whose id is new, and returns its index.
+    pub(crate) fn push_inner_result(&mut self, record: ResultRecord, timestamp_ms: u64) -> u32 {
+        let index = self.pending.len();
+        self.index_result(&record, self.pending_sequence + index as u64, timestamp_ms);
+        self.pending.push(record);
+        index as u32
+    }
+
+    /// All inner requests have one expiry, whose table would never be evicted.
+    fn index_result(&mut self, record: &ResultRecord, sequence: u64, timestamp_ms: u64) {
+        let expiry_ms = (record.get_expiry_ms()).min(timestamp_ms.saturating_add(MAX_EXPIRY_MS));
+        (self.seen_ids).insert(&record.get_request_id(), expiry_ms, sequence, |_| false);
+    }
+
     /// Returns whether request `id` has committed in the window or in the block in execution.
     pub(crate) fn has_committed(&self, id: &RequestId) -> bool {
         let find_record = |sequence: u64| match sequence.checked_sub(self.pending_sequence) {
@@ -229,9 +243,7 @@ impl ResultWindow {
             return self.recent.earlier.push(hash_block_record(&digest.record));
         };
         for (record, sequence) in results.records.iter().zip(self.pending_sequence..) {
-            let id = record.get_request_id();
-            self.seen_ids
-                .insert(&id, record.get_expiry_ms(), sequence, |_| false);
+            self.index_result(record, sequence, digest.record.timestamp_ms);
         }
         self.finish_block(digest, results);
     }

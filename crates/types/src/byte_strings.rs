@@ -90,6 +90,8 @@ define_byte_arrays! {
     RequestId[32];
     /// Random bytes of a reader, on which the block of its proof depends.
     Nonce[32];
+    /// The hash of a `Deal`.
+    DealId[32];
     /// The hash of a `StateSummary`.
     StateRoot[32];
     /// The hash of a `Block`.

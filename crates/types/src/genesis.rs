@@ -27,12 +27,46 @@ pub struct SiteLimits {
 }
 
 /// A site to create, with a new account for its warehouse.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SiteDefinition {
     pub name: String,
     pub warehouse_key: PublicKey,
+    /// From protocol version 4.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recovery_key: Option<PublicKey>,
     pub limits: SiteLimits,
+}
+
+/// Precedes the recovery key of a site, where a site without one has the length of its name.
+const RECOVERY_KEY_TAG: [u8; 4] = [u8::MAX; 4];
+
+impl BorshSerialize for SiteDefinition {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        if let Some(key) = self.recovery_key {
+            BorshSerialize::serialize(&(RECOVERY_KEY_TAG, key), writer)?;
+        }
+        BorshSerialize::serialize(&(&self.name, self.warehouse_key, self.limits), writer)
+    }
+}
+
+impl BorshDeserialize for SiteDefinition {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let (recovery_key, length) = match BorshDeserialize::deserialize_reader(reader)? {
+            RECOVERY_KEY_TAG => {
+                <(_, _)>::deserialize_reader(reader).map(|(key, length)| (Some(key), length))?
+            }
+            length => (None, length),
+        };
+        let (name, warehouse_key, limits) =
+            BorshDeserialize::deserialize_reader(&mut std::io::Read::chain(&length[..], reader))?;
+        Ok(Self {
+            name,
+            warehouse_key,
+            recovery_key,
+            limits,
+        })
+    }
 }
 
 /// Generated accounts and receipts of a test registry, whose keys derive from a public seed.

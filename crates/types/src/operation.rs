@@ -77,7 +77,8 @@ pub enum Operation {
         recovery_key: Option<PublicKey>,
     },
     /// Signed by an operator, and the only operation of its request: an encoded governance
-    /// operation.
+    /// operation. Signed by an account, from protocol version 4: an encoded extension for deals,
+    /// delegates or consent.
     Governance(ByteString),
     /// Valid only as the first operation. Rejects the request with `VersionConflict` unless the
     /// named request has committed, earlier in this block or less than `MAX_EXPIRY_MS` before it.

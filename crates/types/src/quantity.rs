@@ -155,6 +155,11 @@ impl Mass {
         Self(u128::from(tonnes) * 1_000_000 * GRAM)
     }
 
+    /// Returns `None` above `u64::MAX` grams.
+    pub fn round_up_to_grams(self) -> Option<u64> {
+        self.0.div_ceil(GRAM).try_into().ok()
+    }
+
     /// Parses `amount`: ASCII digits with an optional decimal point and no other separator.
     pub fn parse(
         amount: &str,

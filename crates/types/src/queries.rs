@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::ChangeKind;
 use crate::{
-    AccountId, CommodityId, Hash, Height, Outcome, Period, ReceiptId, RequestId, SiteId, Unit,
+    AccountId, CommodityId, DealId, Hash, Height, Outcome, Period, ReceiptId, RequestId, SiteId,
+    Unit,
 };
 
 pub const DEFAULT_PAGE_LENGTH: usize = 100;
@@ -160,6 +161,30 @@ pub struct Change {
     /// The quantity of each of `parts`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub part_quantities: Vec<u64>,
+    /// The deal to which the change belongs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deal: Option<DealId>,
+    /// What the change means, if `signer` did not ask for it as `kind` suggests.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cause: Option<ChangeCause>,
+    /// The loan that the pledgor named.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reference: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
+#[serde(rename_all = "snake_case")]
+pub enum ChangeCause {
+    /// The pledge locks the receipt for the deal.
+    Lock,
+    /// The release ends that lock.
+    Unlock,
+    /// A quorum has replaced the keys.
+    SiteKeys,
+    /// A cause of a later release.
+    #[serde(other)]
+    Other,
 }
 
 impl Change {

@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Operation, OperatorId, PublicKey, RegistryId, RequestId, Signature, hash_parts,
-    limits::MAX_REQUEST_BYTES,
+    AccountId, Operation, OperatorId, PublicKey, RegistryId, RequestId, Signature,
+    deal::iterate_leg_signatures, hash_parts, limits::MAX_REQUEST_BYTES,
 };
 
 /// A request signature covers the length of this namespace (one byte), the namespace and the
@@ -45,8 +45,8 @@ pub struct RequestLengthError(pub usize);
 
 /// An encoded request: public key (32 bytes), signature (64 bytes), encoded `RequestBody`.
 ///
-/// Lanes check only the length and the signature, so that the validity of a batch depends on
-/// neither the state nor the body format.
+/// Lanes check only the length and the signatures, so that the validity of a batch depends on
+/// neither the state nor the decoding of the body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RawRequest<'a> {
     key: &'a [u8; 32],
@@ -70,6 +70,15 @@ impl<'a> RawRequest<'a> {
         })
     }
 
+    /// Returns a leg or a derived request, which has no signature of its own in the log.
+    pub fn from_unsigned(key: &'a PublicKey, body: &'a [u8]) -> Self {
+        Self {
+            key: &key.0,
+            signature: &[0; 64],
+            body,
+        }
+    }
+
     pub fn get_public_key(&self) -> PublicKey {
         PublicKey(*self.key)
     }
@@ -81,6 +90,18 @@ impl<'a> RawRequest<'a> {
     /// Returns the encoded `RequestBody`, which may be malformed.
     pub fn get_body(&self) -> &'a [u8] {
         self.body
+    }
+
+    /// Iterates over the key, the signed request id and the signature of the request, whose id is
+    /// `id`, and of each leg that it carries.
+    #[inline]
+    pub fn iterate_signatures(
+        &self,
+        id: RequestId,
+    ) -> impl Iterator<Item = (PublicKey, RequestId, Signature)> + use<'a> {
+        let legs = iterate_leg_signatures(self.body);
+        std::iter::once((self.get_public_key(), id, self.get_signature()))
+            .chain(legs.map(|leg| (leg.key, leg.request_id, leg.signature)))
     }
 
     pub fn compute_id(&self, registry_id: &RegistryId) -> RequestId {

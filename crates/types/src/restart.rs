@@ -235,6 +235,16 @@ impl Exclusions {
         })
     }
 
+    /// Returns whether a deal that is valid during `interval_ms` may have executed in lost blocks, or
+    /// may have ended before a reset of block time.
+    pub fn overlaps_interval(&self, interval_ms: Range<u64>) -> bool {
+        self.0.iter().any(|exclusion| {
+            interval_ms.start <= exclusion.timestamp_ms
+                || (interval_ms.start / PERIOD_MS < exclusion.periods.end.0
+                    && exclusion.periods.start.0 <= interval_ms.end / PERIOD_MS)
+        })
+    }
+
     /// Returns whether a signed state at `height` in `period` may be one of lost blocks.
     pub fn is_lost_state(&self, height: Height, period: Period) -> bool {
         (self.0.iter())

@@ -197,6 +197,40 @@ pub enum ResultDetails {
     },
     /// By ascending `result_index`, without the results in which all three fields are 0.
     Listed(Vec<ResultDetail>),
+    /// Like `Listed`, for a block with legs or derived requests, which are in the same order.
+    Extended(Vec<ResultDetail>, Vec<InnerRequest>),
+}
+
+/// A leg or a derived request. It has committed, and it is in no batch.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct InnerRequest {
+    pub result_index: u32,
+    pub key: PublicKey,
+    pub body: Vec<u8>,
+}
+
+impl ResultDetails {
+    pub fn from_lists(details: Vec<ResultDetail>, inner_requests: Vec<InnerRequest>) -> Self {
+        match inner_requests.is_empty() {
+            true => Self::Listed(details),
+            false => Self::Extended(details, inner_requests),
+        }
+    }
+
+    /// Returns `None` for log format 1.
+    pub fn get_listed(&self) -> Option<&[ResultDetail]> {
+        match self {
+            Self::FirstIds { .. } => None,
+            Self::Listed(details) | Self::Extended(details, _) => Some(details),
+        }
+    }
+
+    pub fn get_inner_requests(&self) -> &[InnerRequest] {
+        match self {
+            Self::FirstIds { .. } | Self::Listed(_) => &[],
+            Self::Extended(_, requests) => requests,
+        }
+    }
 }
 
 /// The fields of the `RequestResult` at `result_index` that only execution can determine.

@@ -1,9 +1,9 @@
 //! The changes that a committed request made, and their effect on a receipt.
 
 use vidalia_types::{
-    AccountId, BlockRecord, Operation, Parties, Receipt, ReceiptId, ReceiptStatus, RequestBody,
-    RequestId, Signer,
-    queries::{Change, get_first_cursor},
+    AccountId, BlockRecord, Cause, DealId, Extension, Operation, Parties, Receipt, ReceiptId,
+    ReceiptStatus, RequestBody, RequestId, Signer,
+    queries::{Change, ChangeCause, get_first_cursor},
 };
 
 /// Iterates over the changes of `body`, which committed in the block of `record` and created the
@@ -19,6 +19,9 @@ pub fn iterate_changes<'a>(
         record,
         next_receipt: first_receipt,
         next_account: first_account,
+        deal: None,
+        cause: None,
+        reference: None,
     };
     (body.operations.iter()).filter_map(move |operation| match body.signer {
         Signer::Account(signer) => builder.build_change(signer, operation),
@@ -60,6 +63,9 @@ struct ChangeBuilder<'a> {
     record: &'a BlockRecord,
     next_receipt: ReceiptId,
     next_account: AccountId,
+    deal: Option<DealId>,
+    cause: Option<ChangeCause>,
+    reference: Option<String>,
 }
 
 impl ChangeBuilder<'_> {
@@ -75,7 +81,26 @@ impl ChangeBuilder<'_> {
         id
     }
 
+    /// Takes in what `extension` says about the following changes. The ledger commits a header only
+    /// at the start of a leg or a derived request.
+    fn apply_extension(&mut self, extension: Extension) {
+        (self.deal, self.cause) = match extension {
+            Extension::Leg(deal) => (Some(deal), None),
+            Extension::Derived(Cause::Parts(deal)) => (deal, None),
+            Extension::Derived(Cause::Lock(deal)) => (Some(deal), Some(ChangeCause::Lock)),
+            Extension::Derived(Cause::Unlock(deal)) => (Some(deal), Some(ChangeCause::Unlock)),
+            Extension::Derived(Cause::SiteKeys(..)) => (None, Some(ChangeCause::SiteKeys)),
+            Extension::Reference(text) => {
+                return self.reference = Some(text).filter(|text| !text.is_empty());
+            }
+            _ => return,
+        };
+    }
+
     fn build_change(&mut self, signer: AccountId, operation: &Operation) -> Option<Change> {
+        if let Some(extension) = Extension::from_operation(operation) {
+            self.apply_extension(extension);
+        }
         let definition = operation.get_definition();
         let (kind, target, issuance) = (definition.kind?, definition.target, definition.issuance);
         let parties = match (kind.get_receipt_rule(), issuance) {
@@ -108,6 +133,9 @@ impl ChangeBuilder<'_> {
             unit: issuance.map(|issuance| issuance.unit),
             terms_index: None,
             part_quantities: quantities.to_vec(),
+            deal: self.deal,
+            cause: self.cause,
+            reference: parties.pledgee.and_then(|_| self.reference.clone()),
         })
     }
 }

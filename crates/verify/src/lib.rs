@@ -24,6 +24,7 @@ mod page_paths;
 mod portfolio;
 mod request;
 mod statement;
+mod system_proof;
 mod title;
 mod tracker;
 mod verifier;

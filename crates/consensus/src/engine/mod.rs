@@ -223,7 +223,15 @@ impl Consensus {
             .into_iter()
             .filter(|(block, _)| block.epoch == self.safety.epoch)
         {
-            for batch in &batches {
+            // An earlier release verified no signatures of legs, so no later block may list such a batch.
+            let has_legs = |batch: &ParsedBatch| {
+                (batch.iterate_requests())
+                    .any(|(id, raw)| raw.iterate_signatures(*id).nth(1).is_some())
+            };
+            for batch in batches
+                .iter()
+                .filter(|batch| block.activates || !has_legs(batch))
+            {
                 if let Some(lane) = self
                     .context
                     .committee

@@ -125,12 +125,11 @@ fn verify_batches<'a>(
         .zip(&insertion.are_new)
         .filter(|(_, is_new)| **is_new)
     {
-        signatures.add(
-            &request.get_public_key(),
-            REQUEST_NAMESPACE,
-            &id.0,
-            &request.get_signature(),
-        );
+        request
+            .iterate_signatures(*id)
+            .for_each(|(key, id, signature)| {
+                signatures.add(&key, REQUEST_NAMESPACE, &id.0, &signature);
+            });
     }
     *signature_count += signatures.len();
     let is_valid = parameters.scheme.verify_batch(signatures, parameters.seed);

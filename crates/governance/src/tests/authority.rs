@@ -110,6 +110,7 @@ fn close_open_proposals_for_a_value_that_a_quorum_has_set() {
     let site = SiteDefinition {
         name: "north".to_owned(),
         warehouse_key: derive_identity(OperatorId(99)).identity_key,
+        recovery_key: None,
         limits,
     };
     let build_limits = |(site, is_active)| Change::SiteLimits {

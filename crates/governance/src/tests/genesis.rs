@@ -7,6 +7,7 @@ fn add_site(genesis: &mut Genesis, receipt_quota: u64) {
     genesis.sites.push(SiteDefinition {
         name: "north".to_owned(),
         warehouse_key: genesis.operators[0].identity_key,
+        recovery_key: None,
         limits: SiteLimits {
             receipt_quota,
             account_quota: 1,

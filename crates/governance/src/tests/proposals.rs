@@ -18,6 +18,7 @@ fn build_site_addition() -> Change {
     Change::AddSite(SiteDefinition {
         name: "north".to_owned(),
         warehouse_key,
+        recovery_key: None,
         limits: LIMITS,
     })
 }

@@ -28,7 +28,8 @@ pub(crate) enum Holdings {
 /// Iterates over the distinct accounts whose sets contain `record`.
 pub(super) fn iterate_accounts(record: &ReceiptRecord) -> impl Iterator<Item = AccountId> + use<> {
     let receipt = record.to_receipt(ReceiptId(0));
-    let pledgee = receipt.pledgee.filter(|pledgee| *pledgee != receipt.holder);
+    let pledgee = (receipt.pledgee)
+        .filter(|id| ![receipt.holder, vidalia_types::LEDGER_ACCOUNT].contains(id));
     let is_active = receipt.status == ReceiptStatus::Active;
     [receipt.holder]
         .into_iter()

@@ -24,6 +24,7 @@ pub enum Section {
     Receipts,
     /// One chunk holds all results of the block whose height is its index.
     Results,
+    SystemTable,
 }
 
 impl Section {
@@ -31,7 +32,7 @@ impl Section {
     pub(crate) const fn get_chunk_level(self) -> u32 {
         match self {
             Self::Governance => 4,
-            Self::Sites => 7,
+            Self::Sites | Self::SystemTable => 7,
             Self::Accounts => 14,
             Self::TermsHashes | Self::Receipts => 15,
             Self::Results => 0,
@@ -62,9 +63,14 @@ impl ChunkId {
     }
 }
 
-/// Decodes a chunk of the `Governance` or `Sites` section.
+/// Decodes a chunk of the `Governance`, `Sites` or `SystemTable` section.
 pub(crate) fn decode_leaves(bytes: &[u8]) -> Option<Vec<Vec<u8>>> {
     decode(bytes).ok()
+}
+
+/// Like `decode_leaves`, and decodes each leaf.
+pub(crate) fn decode_values<T: BorshDeserialize>(bytes: &[u8]) -> Option<Vec<T>> {
+    (decode_leaves(bytes)?.iter().map(|leaf| decode(leaf).ok())).collect()
 }
 
 /// Decodes `chunks`, which are all chunks of the `Governance` section in order.
@@ -101,8 +107,10 @@ pub fn verify_chunk(id: &ChunkId, bytes: &[u8]) -> bool {
     // The count is checked first, because many empty leaves decode to far more than their bytes.
     let has_item_count = bytes.starts_with(&id.item_count.to_le_bytes());
     let nodes = match id.section {
-        Section::Governance | Section::Sites if !has_item_count => None,
-        Section::Governance | Section::Sites => decode_leaves(bytes).map(hash_leaves),
+        Section::Governance | Section::Sites | Section::SystemTable if !has_item_count => None,
+        Section::Governance | Section::Sites | Section::SystemTable => {
+            decode_leaves(bytes).map(hash_leaves)
+        }
         Section::Accounts => hash_chunk_records::<AccountRecord>(id, bytes),
         Section::TermsHashes => decode_hashes(bytes),
         Section::Receipts => hash_chunk_records::<ReceiptRecord>(id, bytes),

@@ -29,6 +29,11 @@ const COUNTS_FORMAT: FileFormat = FileFormat {
     version: 2,
     ..FORMAT
 };
+/// The format of a snapshot whose manifest has `system_table`.
+const SYSTEM_TABLE_FORMAT: FileFormat = FileFormat {
+    version: 3,
+    ..FORMAT
+};
 /// Encoded lengths of a `ChunkId` and a `PayloadHeader`.
 const CHUNK_ID_BYTES: usize = 45;
 const PAYLOAD_HEADER_BYTES: usize = 8;
@@ -64,7 +69,9 @@ fn read_frame<K: BorshDeserialize>(
 
 fn find_manifest(file: &dyn File) -> StorageResult<Payload> {
     let (name, header) = (file.get_name(), file.read_bytes(0, HEADER_BYTES)?);
-    (FORMAT.check_header(name, &header)).or_else(|_| COUNTS_FORMAT.check_header(name, &header))?;
+    (FORMAT.check_header(name, &header))
+        .or_else(|_| COUNTS_FORMAT.check_header(name, &header))
+        .or_else(|_| SYSTEM_TABLE_FORMAT.check_header(name, &header))?;
     let frame = read_frame::<()>(file, file.get_length()?, HEADER_BYTES as u64, 0)?;
     (frame.map(|((), payload)| payload))
         .ok_or_else(|| StorageError::from_corruption(file.get_name(), "invalid manifest frame"))
@@ -139,6 +146,7 @@ impl SnapshotFile {
     /// Starts the snapshot of `manifest` in the empty `file`.
     pub(super) fn create(file: Arc<dyn File>, manifest: &Manifest) -> StorageResult<Self> {
         let format = manifest.counts.map_or(FORMAT, |_| COUNTS_FORMAT);
+        let format = (manifest.get_system_head()).map_or(format, |_| SYSTEM_TABLE_FORMAT);
         file.append(&format.encode_header())?;
         let mut snapshot = Self::new(file, HEADER_BYTES as u64);
         snapshot.append_frame(&(), &encode(manifest))?;

@@ -3,14 +3,13 @@
 use vidalia_merkle::{Frontier, Levels, Record, RecordTree, UndoValue, try_pipeline_tasks};
 use vidalia_storage::{LogReader, StorageError, StorageResult, TermsReader, TermsStore};
 use vidalia_types::{
-    BlockDigest, BlockRecord, Genesis, Parameters, SealedPeriods, TreeHead, decode,
-    limits::MAX_SITES,
+    BlockDigest, BlockRecord, Genesis, Parameters, SealedPeriods, TreeHead, limits::MAX_SITES,
 };
 use zerocopy::{FromZeros, IntoBytes};
 
 use super::{
     ChunkId, Manifest, SNAPSHOT_SUFFIX, Section,
-    chunk::{decode_hashes, decode_leaves},
+    chunk::{decode_hashes, decode_values},
     directory::{discard_snapshot, format_name, list_numbers},
     file::{SnapshotFile, read_manifest},
     manifest::get_results_chunk,
@@ -22,6 +21,7 @@ use crate::{
     ledger::Origin,
     records::{AccountRecord, ResultRecord},
     state::{GovernanceTree, StateParts, SystemState},
+    system_table::SystemTable,
     tables::{Tables, get_account_capacity, get_receipt_capacity},
     terms::{TERMS_GROUP_LEVEL, open_terms_tree},
     window::{MIN_PARALLEL_RESULTS, ResultTree, ResultWindow, is_in_window},
@@ -141,10 +141,15 @@ impl<'a> Loader<'a> {
         let mut terms_store =
             TermsStore::open_from_segment(self.context.bulk.clone(), first_terms_segment)?;
         let governance = self.file.read_governance(self.genesis, manifest)?;
-        let tables = self.load_tables(
+        let mut tables = self.load_tables(
             &terms_store.get_reader(),
             &governance.get_rules().parameters,
         )?;
+        let leaves = (self.file).read_section(manifest, Section::SystemTable, decode_values)?;
+        tables.extensions.table = SystemTable::from_leaves(leaves, manifest.get_system_head())
+            .ok_or(LedgerError::InvalidSnapshot {
+                part: "the system table",
+            })?;
         let (earlier_blocks, blocks) = manifest.build_block_frontiers()?;
         let system = SystemState {
             registry_id: manifest.summary.registry_id,
@@ -152,6 +157,7 @@ impl<'a> Loader<'a> {
             blocks,
             governance: GovernanceTree::new(governance),
             counts: manifest.counts,
+            table: tables.extensions.table.get_view().clone(),
         };
         let window = self.load_window(earlier_blocks, timestamp_ms)?;
         check_snapshot_part(
@@ -191,12 +197,7 @@ impl<'a> Loader<'a> {
             "the terms tree",
             terms_levels.get_root() == summary.terms.root,
         )?;
-        let sites = self.file.read_section(manifest, Section::Sites, |bytes| {
-            decode_leaves(bytes)?
-                .iter()
-                .map(|leaf| decode(leaf).ok())
-                .collect()
-        })?;
+        let sites = (self.file).read_section(manifest, Section::Sites, decode_values)?;
         Ok(Tables::new(
             self.context.genesis.clone(),
             open_terms_tree(terms_reader, terms_levels, summary.terms.size)?,

@@ -42,20 +42,21 @@ pub struct Manifest {
     pub terms_roots: Vec<Hash>,
     /// Encoded without a tag, so a manifest without it has the encoding of release 0.1.0. Nothing
     /// may therefore follow an encoded manifest.
-    #[borsh(serialize_with = "write_counts", deserialize_with = "read_counts")]
+    #[borsh(serialize_with = "write_trailer", deserialize_with = "read_trailer")]
     pub counts: Option<CountsCommitment>,
+    /// The head and the chunk roots of the system table, unless it is empty. Encoded as `counts` is.
+    #[borsh(serialize_with = "write_trailer", deserialize_with = "read_trailer")]
+    pub system_table: Option<(TreeHead, Vec<Hash>)>,
 }
 
-fn write_counts(counts: &Option<CountsCommitment>, writer: &mut impl Write) -> io::Result<()> {
-    counts
-        .iter()
-        .try_for_each(|counts| counts.serialize(writer))
+fn write_trailer<T: BorshSerialize>(value: &Option<T>, writer: &mut impl Write) -> io::Result<()> {
+    value.iter().try_for_each(|value| value.serialize(writer))
 }
 
-fn read_counts(reader: &mut impl Read) -> io::Result<Option<CountsCommitment>> {
+fn read_trailer<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<Option<T>> {
     let mut first_byte = [0];
     (reader.read(&mut first_byte)? == 1)
-        .then(|| CountsCommitment::deserialize_reader(&mut first_byte.chain(reader)))
+        .then(|| T::deserialize_reader(&mut first_byte.chain(reader)))
         .transpose()
 }
 
@@ -93,6 +94,7 @@ impl Manifest {
             self.window_blocks.len(),
             &self.governance,
             self.counts.as_ref(),
+            self.get_system_head(),
         );
         check_snapshot_part("the system tree", compute_head(system) == summary.system)?;
         let (_, blocks) = self.build_block_frontiers()?;
@@ -129,8 +131,12 @@ impl Manifest {
         Ok((earlier, all))
     }
 
-    fn list_trees(&self) -> [(Section, &[Hash], &TreeHead); 4] {
-        [
+    pub(crate) fn get_system_head(&self) -> Option<TreeHead> {
+        self.system_table.as_ref().map(|(head, _)| *head)
+    }
+
+    fn list_trees(&self) -> Vec<(Section, &[Hash], &TreeHead)> {
+        let mut trees: Vec<(_, &[Hash], _)> = vec![
             (
                 Section::Governance,
                 &self.governance_roots,
@@ -147,7 +153,10 @@ impl Manifest {
                 &self.receipt_roots,
                 &self.summary.receipts,
             ),
-        ]
+        ];
+        let table = self.system_table.iter();
+        trees.extend(table.map(|(head, roots)| (Section::SystemTable, roots.as_slice(), head)));
+        trees
     }
 
     /// Returns all chunks in ascending order, which starts with the `Governance` section.

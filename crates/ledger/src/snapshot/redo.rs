@@ -10,10 +10,9 @@ use vidalia_governance::Governance;
 use vidalia_merkle::try_pipeline_tasks;
 use vidalia_storage::{LogReader, StorageResult, ignore_corruption};
 use vidalia_types::{
-    Account, AccountId, Block, BlockDigest, ByteString, Checkpoint, CountsCommitment,
-    ExecutionRecord, Height, Operation, OperatorId, Outcome, Period, ProtocolVersion, PublicKey,
+    AccountId, Block, BlockDigest, ByteString, Checkpoint, CountsCommitment, ExecutionRecord,
+    Height, INNER_EXPIRY_MS, Operation, OperatorId, Outcome, Period, ProtocolVersion, PublicKey,
     RawRequest, RequestBody, RequestResult, ResultDetail, ResultDetails, Signer, decode,
-    split_payload,
 };
 
 use crate::{
@@ -39,8 +38,8 @@ pub(super) struct Redo<'a> {
 }
 
 enum Effect {
-    /// An operation of a committed request.
-    Operation(AccountId, Operation),
+    /// A committed request, whose application derives its inner requests again.
+    Request(AccountId, PublicKey, Vec<Operation>),
     /// A rejected governance request can change the state too.
     Governance(OperatorId, PublicKey, ByteString),
 }
@@ -65,7 +64,7 @@ impl<'a> Redo<'a> {
         for height in first_height..=log.get_executed_height().0 {
             let Some(ExecutionRecord {
                 digest,
-                details: ResultDetails::Listed(_),
+                details: ResultDetails::Listed(_) | ResultDetails::Extended(..),
                 ..
             }) = ignore_corruption(log.read_execution(Height(height)))?.flatten()
             else {
@@ -113,9 +112,7 @@ impl<'a> Redo<'a> {
         ) else {
             return Ok(None);
         };
-        let requests = (batches.iter()).flat_map(|batch| split_payload(&batch.payload).flatten());
-        let executed = (requests.zip(&execution.outcomes))
-            .filter_map(|(bytes, outcome)| RawRequest::parse(bytes).ok().zip(*outcome));
+        let executed = execution.iterate_requests(&batches);
         let has_results = is_in_window(&execution.digest.record, self.timestamp_ms);
         Ok(decode_block(block, &execution, executed, has_results))
     }
@@ -143,11 +140,10 @@ impl<'a> Redo<'a> {
         let StateParts { system, tables, .. } = state;
         check_log(!block.is_final || governance.is_switch_ready())?;
         check_log(governance.begin_block(&block).is_ok())?;
-        tables.rules = *governance.get_rules();
         // Only the last commitment is part of the checkpoint's state.
         if system.is_new_period(&block)
             && Period::from_timestamp(block.timestamp_ms) == self.checkpoint.period
-            && tables.rules.has_version(ProtocolVersion::V2)
+            && governance.get_rules().has_version(ProtocolVersion::V2)
         {
             let account_count = tables.accounts.get_records().len();
             system.counts = Some(CountsCommitment {
@@ -155,26 +151,20 @@ impl<'a> Redo<'a> {
                 counts: build_counts_tree(account_count, tables.receipts.get_records()).get_head(),
             });
         }
+        // A request with an extension has committed only if the system tree had the counts.
+        tables.begin_block(&block, governance, true);
         for (index, effect) in effects.iter().enumerate() {
-            if let Some(Effect::Operation(_, later)) = effects.get(index + PREFETCH_REQUESTS)
-                && let Some(target) = later.get_definition().target
-            {
-                tables.receipts.prefetch_record(target.id.0 as usize);
+            if let Some(Effect::Request(_, _, later)) = effects.get(index + PREFETCH_REQUESTS) {
+                for target in later
+                    .iter()
+                    .filter_map(|later| later.get_definition().target)
+                {
+                    tables.receipts.prefetch_record(target.id.0 as usize);
+                }
             }
             match effect {
-                Effect::Operation(id, operation) => {
-                    // This account passes every check of the signer's key, without a cache miss.
-                    let signer = Account {
-                        id: *id,
-                        key: PublicKey::default(),
-                        recovery_key: None,
-                    };
-                    if tables
-                        .apply_operation(&signer, &signer.key, operation)
-                        .is_err()
-                    {
-                        return check_log(false);
-                    }
+                Effect::Request(id, key, operations) => {
+                    check_log(tables.redo_account_request((*id, key), operations).is_ok())?;
                 }
                 Effect::Governance(signer, key, payload) => {
                     _ = tables.apply_atomically(|tables| {
@@ -186,6 +176,7 @@ impl<'a> Redo<'a> {
         system.finish_block(&block, &digest.record, governance);
         (tables.changes).record_block(block.height, tables.receipts.iterate_overwrites());
         state.terms_store.append(&tables.commit_without_records())?;
+        system.table = tables.extensions.table.get_view().clone();
         state.window.restore_block(digest, results);
         Ok(())
     }
@@ -198,10 +189,7 @@ fn decode_block<'a>(
     executed: impl Iterator<Item = (RawRequest<'a>, Outcome)>,
     has_results: bool,
 ) -> Option<DecodedBlock> {
-    let ResultDetails::Listed(details) = &execution.details else {
-        return None;
-    };
-    let mut details = details.iter().copied().peekable();
+    let mut details = execution.details.get_listed()?.iter().copied().peekable();
     let mut effects = Vec::with_capacity(execution.outcomes.len());
     let mut results = has_results.then(|| Vec::with_capacity(execution.outcomes.len()));
     for ((raw, outcome), index) in executed.zip(0..) {
@@ -219,11 +207,15 @@ fn decode_block<'a>(
             }));
         }
         match (body.signer, body.operations.as_slice()) {
-            (Signer::Account(signer), _) if outcome == Outcome::Committed => effects.extend(
-                (body.operations.into_iter())
-                    .filter(|operation| !matches!(operation, Operation::After(_)))
-                    .map(|operation| Effect::Operation(signer, operation)),
-            ),
+            (Signer::Account(signer), _)
+                if outcome == Outcome::Committed && body.expires_at_ms != INNER_EXPIRY_MS =>
+            {
+                effects.push(Effect::Request(
+                    signer,
+                    raw.get_public_key(),
+                    body.operations,
+                ));
+            }
             (Signer::Operator(signer), [Operation::Governance(payload)]) => {
                 effects.push(Effect::Governance(
                     signer,

@@ -26,6 +26,7 @@ fn build_real_genesis(warehouse_key: PublicKey) -> Genesis {
     let sites = vec![SiteDefinition {
         name: "Silo".into(),
         warehouse_key,
+        recovery_key: None,
         limits,
     }];
     Genesis {

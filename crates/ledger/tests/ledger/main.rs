@@ -2,11 +2,16 @@
 
 mod blocks;
 mod counts;
+mod deal_fuzz;
+mod deal_workload;
+mod deals;
+mod delegates;
 mod extensions;
 mod fuzz;
 mod genesis;
 mod harness;
 mod model;
+mod model_deals;
 mod operations;
 mod proofs;
 mod queries;

@@ -6,7 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use vidalia_crypto::is_valid_account_key;
 use vidalia_types::{Outcome::*, *};
 
-use crate::harness::Harness;
+use crate::{
+    harness::Harness,
+    model_deals::{DealTables, decode_extension},
+};
 
 #[derive(Clone)]
 pub struct Tables {
@@ -14,6 +17,7 @@ pub struct Tables {
     pub terms: Vec<Terms>,
     pub accounts: Vec<Account>,
     pub sites: Vec<Site>,
+    pub system: DealTables,
 }
 
 pub struct Model {
@@ -25,7 +29,7 @@ pub struct Model {
 }
 
 /// Returns the first outcome whose condition holds.
-fn reject_first<const N: usize>(conditions: [(bool, Outcome); N]) -> Result<(), Outcome> {
+pub fn reject_first<const N: usize>(conditions: [(bool, Outcome); N]) -> Result<(), Outcome> {
     conditions
         .iter()
         .find(|(holds, _)| *holds)
@@ -76,6 +80,10 @@ impl Model {
             terms,
             accounts,
             sites,
+            system: DealTables {
+                registry_id: summary.registry_id,
+                ..DealTables::default()
+            },
         };
         Self {
             tables,
@@ -113,6 +121,13 @@ impl Model {
         }
         self.commit_times_ms.insert(request_id, timestamp_ms);
         let old = std::mem::replace(&mut self.tables, changed);
+        self.commit_times_ms.extend(
+            self.tables
+                .system
+                .inner_results
+                .iter()
+                .map(|inner| (inner.request_id, timestamp_ms)),
+        );
         let new_receipt = self.tables.receipts.get(old.receipts.len());
         result.first_receipt = new_receipt.map(|receipt| receipt.id).unwrap_or_default();
         let new_account = self.tables.accounts.get(old.accounts.len());
@@ -126,7 +141,7 @@ impl Tables {
     pub fn assert_heads(&self, summary: &StateSummary) {
         assert_eq!(summary.receipts, compute_head(&self.receipts));
         assert_eq!(summary.terms, compute_head(&self.terms));
-        assert_eq!(summary.accounts, compute_head(&self.accounts));
+        assert_eq!(summary.accounts, compute_head(&self.list_account_leaves()));
         assert_eq!(summary.sites, compute_head(&self.sites));
     }
 
@@ -147,23 +162,36 @@ impl Tables {
         else {
             return Err((0, InvalidOperation));
         };
+        if let Some(result) = self.apply_deal_request(id, key, &body.operations) {
+            return result;
+        }
         let signer = *self.accounts.get(id.0 as usize).ok_or((0, WrongKey))?;
+        let is_delegated = key != signer.key && Some(key) != signer.recovery_key;
+        if is_delegated {
+            self.authorize_delegates(id, &[key], &body.operations)?;
+        }
+        let (receipt_count, mut parts) = (self.receipts.len(), Vec::new());
         for (operation, index) in body.operations.iter().zip(0..=u8::MAX) {
-            if key != signer.key && !(is_rotation(operation) && Some(key) == signer.recovery_key) {
+            if key != signer.key && !is_delegated && !is_rotation(operation) {
                 return Err((index, WrongKey));
             }
-            match *operation {
-                Operation::After(id) if index == 0 => {
-                    reject_first([(!has_committed(id), VersionConflict)])
+            match (operation, decode_extension(operation)) {
+                (Operation::After(id), _) if index == 0 => {
+                    reject_first([(!has_committed(*id), VersionConflict)])
                 }
-                _ => self.apply_operation(signer, key, operation),
+                (_, Some(extension)) => (self.apply_extension(signer, extension, receipt_count))
+                    .map(|part| parts.extend(part.map(|part| (index, part)))),
+                _ => self.apply_with_consent(signer, key, operation, &|_| false),
             }
             .map_err(|outcome| (index, outcome))?;
         }
-        Ok(())
+        if rotation_count > 0 {
+            self.system.finish_key_change(id);
+        }
+        self.apply_parts(signer, None, parts, &|_| false)
     }
 
-    fn apply_operation(
+    pub fn apply_operation(
         &mut self,
         signer: Account,
         used_key: PublicKey,
@@ -222,7 +250,7 @@ impl Tables {
         Ok(())
     }
 
-    fn change_receipt(
+    pub fn change_receipt(
         &mut self,
         signer: AccountId,
         target: VersionedReceipt,
@@ -240,6 +268,12 @@ impl Tables {
         reject_first([
             (receipt.status != ReceiptStatus::Active, ReceiptRetired),
             (is_by_pledgee && receipt.pledgee != Some(signer), NotPledgee),
+            (
+                is_by_pledgee
+                    && (self.system.iterate_locks())
+                        .any(|(_, lock)| lock.pledged_receipts.contains(&target.id)),
+                Pledged,
+            ),
             (!is_by_pledgee && receipt.holder != signer, NotHolder),
             (!is_by_pledgee && receipt.pledgee.is_some(), Pledged),
             (

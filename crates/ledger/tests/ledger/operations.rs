@@ -16,6 +16,7 @@ fn define_site(limits: SiteLimits) -> Change {
     Change::AddSite(SiteDefinition {
         name: "Silo".into(),
         warehouse_key: create_key(1),
+        recovery_key: None,
         limits,
     })
 }

@@ -23,7 +23,7 @@ impl Harness {
     }
 
     /// Ends the period, and returns a restarted operator that has reached its checkpoint.
-    fn restart_at_checkpoint(&mut self) -> Self {
+    pub fn restart_at_checkpoint(&mut self) -> Self {
         let checkpoint = self.end_period();
         let restarted = self.restart_with_log(&self.records);
         assert_eq!(restarted.ledger.get_snapshot_checkpoint(), Some(checkpoint));

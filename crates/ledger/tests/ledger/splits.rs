@@ -39,6 +39,7 @@ fn add_site(harness: &mut Harness, receipt_quota: u64) -> Outcome {
     harness.approve_change(Change::AddSite(SiteDefinition {
         name: "Silo".into(),
         warehouse_key: create_key(1),
+        recovery_key: None,
         limits: build_limits(receipt_quota),
     }))
 }

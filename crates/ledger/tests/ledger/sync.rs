@@ -25,6 +25,12 @@ fn transfer_chunks(source: &Disk, assembler: &SnapshotAssembler, chunks: &[Chunk
 /// Returns an operator whose snapshot has every section and a window that has evicted blocks.
 fn create_busy_operator() -> Harness {
     let (mut harness, mut workload) = start_workload(3);
+    let consent = Consent {
+        issues: true,
+        ..Consent::default()
+    };
+    harness.submit_operations(3, vec![Extension::SetConsent(consent).to_operation()]);
+    (workload.model.tables.system.consents).insert(AccountId(3), consent);
     for _ in 0..11 {
         harness.now_ms += 15_000;
         workload.run_block(&mut harness, 40, |_, _| {});

@@ -7,6 +7,7 @@ use vidalia_types::*;
 
 use crate::{
     blocks::{build_test_genesis, encode_request},
+    deal_workload::DealGenerator,
     harness::{Harness, create_key},
     model::{Model, Tables, compute_head},
 };
@@ -18,6 +19,8 @@ pub struct Workload {
     history: Vec<Vec<u8>>,
     /// Valid keys, and one of small order.
     keys: Vec<PublicKey>,
+    /// The drafts so far, once requests for deals, delegates and consent are generated.
+    pub deals: Option<Vec<Deal>>,
 }
 
 /// Returns a registry with a large site, a site that soon reaches its limits, and an inactive one.
@@ -33,6 +36,7 @@ pub fn start_workload(seed: u64) -> (Harness, Workload) {
         let site = SiteDefinition {
             name: "Silo".into(),
             warehouse_key: create_key(1),
+            recovery_key: None,
             limits,
         };
         assert_eq!(
@@ -44,8 +48,16 @@ pub fn start_workload(seed: u64) -> (Harness, Workload) {
         rng: ChaCha8Rng::seed_from_u64(seed),
         model: Model::new(&mut harness),
         history: Vec::new(),
+        deals: None,
         keys: (2..8).map(create_key).chain([PublicKey([0; 32])]).collect(),
     };
+    (harness, workload)
+}
+
+/// Like `start_workload`, and most requests concern deals, delegates and consent.
+pub fn start_deal_workload(seed: u64) -> (Harness, Workload) {
+    let (harness, mut workload) = start_workload(seed);
+    workload.deals = Some(Vec::new());
     (harness, workload)
 }
 
@@ -60,10 +72,14 @@ impl Workload {
     ) -> (Vec<Vec<u8>>, ExecutionRecord) {
         let mut requests = Vec::new();
         let mut expected = Vec::new();
+        self.model.tables.begin_block(harness.now_ms);
+        let mut results = std::mem::take(&mut self.model.tables.system.inner_results);
         for _ in 0..self.rng.random_range(0..=max_request_count) {
             let mut request = self.generate_request(harness);
             mutate(&mut self.rng, &mut request);
             expected.push(self.model.execute_request(harness.now_ms, &request));
+            results.extend(expected[expected.len() - 1]);
+            results.append(&mut self.model.tables.system.inner_results);
             self.history.push(request.clone());
             requests.push(request);
         }
@@ -73,7 +89,6 @@ impl Workload {
             .map(|result| result.map(|result| result.outcome))
             .collect();
         assert_eq!(record.outcomes, outcomes);
-        let results: Vec<_> = expected.into_iter().flatten().collect();
         assert_eq!(record.digest.record.results, compute_head(&results));
         self.model.tables.assert_heads(harness.ledger.get_summary());
         (requests, record)
@@ -90,6 +105,20 @@ impl Workload {
             keys: &self.keys,
         };
         let (signer, operation) = generator.generate_operation();
+        if let Some(deals) = self
+            .deals
+            .as_mut()
+            .filter(|_| generator.rng.random_ratio(3, 4))
+        {
+            let (rng, keys) = (generator.rng, &self.keys);
+            return (DealGenerator {
+                rng,
+                tables,
+                keys,
+                deals,
+            })
+            .generate_request(harness, (signer, operation));
+        }
         let mut operations = vec![operation];
         for _ in 0..generator.rng.random_range(0..30u32).saturating_sub(20) {
             let (other_signer, operation) = generator.generate_operation();

@@ -145,6 +145,12 @@ impl ProofSource for Api {
                 })
                 .await
             }
+            ProofSubject::System(key) => {
+                self.encode_proof(period, format, move |ledger, checkpoint| {
+                    ledger.prove_system_record(checkpoint, key)
+                })
+                .await
+            }
             ProofSubject::Site(id) => {
                 self.encode_proof(period, format, move |ledger, checkpoint| {
                     ledger.prove_site(checkpoint, id)

@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 use vidalia_replica::{Capability, ServingState};
 use vidalia_types::{
-    AccountId, Checkpoint, Period, ReceiptId, RequestId, SiteId,
+    AccountId, Checkpoint, Period, ReceiptId, RequestId, SiteId, SystemKey,
     api::{ErrorCode, MAX_PROOF_RECEIPTS, ProofQuery, ReceiptsRequest, WaitQuery},
     limits::PROOF_PERIOD_COUNT,
     queries::{SerialRange, TitleQuery},
@@ -34,6 +34,7 @@ pub enum ProofSubject {
     Receipt(ReceiptId),
     Account(AccountId),
     Site(SiteId),
+    System(SystemKey),
     /// The answer is a `ProofsResponse`.
     Receipts(Vec<ReceiptId>),
     /// The answer is a `ProofsResponse`.
@@ -54,7 +55,7 @@ impl ProofSubject {
 
     pub fn get_proof_count(&self) -> usize {
         match self {
-            Self::Receipt(_) | Self::Account(_) | Self::Site(_) => 1,
+            Self::Receipt(_) | Self::Account(_) | Self::Site(_) | Self::System(_) => 1,
             Self::Portfolio(_) | Self::Request(_) | Self::Title(..) => 1,
             Self::Receipts(ids) | Self::Batch(ids) => ids.len(),
             Self::Serials(_, serials) => serials.count as usize,
@@ -114,6 +115,14 @@ pub fn build_proof_routes<S: ProofSource>() -> Router<S> {
         .route(
             "/v1/accounts/{id}/proof",
             build_get_route(ProofSubject::Account),
+        )
+        .route(
+            "/v1/accounts/{id}/authority",
+            build_get_route(|id| ProofSubject::System(SystemKey::Authority(id))),
+        )
+        .route(
+            "/v1/deals/{id}/proof",
+            build_get_route(|id| ProofSubject::System(SystemKey::Deal(id))),
         )
         .route("/v1/sites/{id}/proof", build_get_route(ProofSubject::Site))
         .route(

@@ -132,12 +132,8 @@ fn extend_refusal(candidates: &mut [Result<Candidate<'_>, Refusal>]) {
 }
 
 fn has_valid_signature(id: &RequestId, request: &RawRequest) -> bool {
-    verify_signature(
-        &request.get_public_key(),
-        REQUEST_NAMESPACE,
-        &id.0,
-        &request.get_signature(),
-    )
+    (request.iterate_signatures(*id))
+        .all(|(key, id, signature)| verify_signature(&key, REQUEST_NAMESPACE, &id.0, &signature))
 }
 
 impl Admission {
@@ -258,12 +254,11 @@ impl Admission {
         }
         let mut signatures = SignatureBatch::new();
         for Candidate { id, request, .. } in candidates.iter().flatten() {
-            signatures.add(
-                &request.get_public_key(),
-                REQUEST_NAMESPACE,
-                &id.0,
-                &request.get_signature(),
-            );
+            request
+                .iterate_signatures(*id)
+                .for_each(|(key, id, signature)| {
+                    signatures.add(&key, REQUEST_NAMESPACE, &id.0, &signature);
+                });
         }
         let seed = hash_value(
             "vidalia/admission/v1",

@@ -283,8 +283,19 @@ fn verify_links(
 /// details that execution emits. Returns false if a record of log format 1 allows no decision.
 fn prove_results(execution: &mut ExecutionRecord, batches: &[Arc<ParsedBatch>]) -> Option<bool> {
     let results = rebuild_results(execution, batches.iter().map(|batch| batch.get_batch()));
-    let details =
-        results.map(|results| ResultDetails::Listed(ResultDetail::from_results(&results)));
+    let details = results.map(|results| {
+        // Only inner requests have this expiry, and each of them is one of `results`.
+        let mut inner_requests = execution.details.get_inner_requests().iter();
+        let inner_results = (results.iter().zip(0..))
+            .filter(|(result, _)| result.expires_at_ms == vidalia_types::INNER_EXPIRY_MS);
+        let proved = inner_results.map_while(|(_, index)| {
+            inner_requests
+                .next()
+                .filter(|request| request.result_index == index)
+                .cloned()
+        });
+        ResultDetails::from_lists(ResultDetail::from_results(&results), proved.collect())
+    });
     match (&execution.details, details) {
         (ResultDetails::FirstIds { .. }, None) => return Some(false),
         (ResultDetails::FirstIds { .. }, Some(details)) => execution.details = details,

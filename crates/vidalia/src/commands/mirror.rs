@@ -207,6 +207,9 @@ impl Mirror {
             ProofSubject::Account(id) => {
                 format.encode_value(&client.fetch_account_proof(*id, target).await?)
             }
+            ProofSubject::System(key) => {
+                format.encode_value(&client.fetch_system_proof(*key, target).await?)
+            }
             ProofSubject::Site(id) => {
                 format.encode_value(&client.fetch_site_proof(*id, target).await?)
             }

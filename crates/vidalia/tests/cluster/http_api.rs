@@ -341,7 +341,7 @@ async fn match_openapi_schema_in_response_of_every_get_route() {
             continue;
         }
         let id = match template.split('/').nth(2) {
-            Some("requests") => written["request_id"].as_str().unwrap(),
+            Some("requests" | "deals") => written["request_id"].as_str().unwrap(),
             Some("sites") => "0",
             _ => "1",
         };

@@ -99,6 +99,18 @@ fn add_state_proof_routes(document: &mut Document) {
         .with_query::<ProofQuery>()
         .with_response::<AccountProof>(200, "A proof");
     document
+        .add_route("get", "/v1/accounts/{id}/authority", "getAuthorityProof")
+        .with_summary("A proof of an account's delegates and consent, or that it has none")
+        .with_path::<AccountId>()
+        .with_query::<ProofQuery>()
+        .with_response::<vidalia_types::SystemProof>(200, "A proof");
+    document
+        .add_route("get", "/v1/deals/{id}/proof", "getDealProof")
+        .with_summary("A proof of a deal's locks or withdrawal, or that it has none")
+        .with_path::<vidalia_types::DealId>()
+        .with_query::<ProofQuery>()
+        .with_response::<vidalia_types::SystemProof>(200, "A proof");
+    document
         .add_route("get", "/v1/sites/{id}/proof", "getSiteProof")
         .with_summary("A proof of a site and its outstanding totals")
         .with_path::<SiteId>()

@@ -12,15 +12,14 @@ use crate::source::Source;
 fn report_account_that_is_opened_in_the_block_that_adds_a_site() {
     let mut source = Source::create_with_snapshot();
     let (summary, reader) = (*source.ledger.get_summary(), source.ledger.get_reader());
-    let (governance, expires_at_ms) = (
-        source.ledger.get_governance(),
-        summary.timestamp_ms + 10_000,
-    );
+    let governance = source.ledger.get_governance();
+    let expires_at_ms = summary.timestamp_ms + 10_000;
     let [warehouse_key, key] =
         [50, 51].map(|id| derive_test_account_key(AccountId(id)).get_public_key());
     let site = SiteDefinition {
         name: "north".to_owned(),
         warehouse_key,
+        recovery_key: None,
         limits: SiteLimits {
             receipt_quota: 0,
             account_quota: 0,

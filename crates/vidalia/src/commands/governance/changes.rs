@@ -6,7 +6,7 @@ use anyhow::Result;
 use vidalia_governance::Change;
 use vidalia_system::files::read_json;
 use vidalia_types::{
-    OperatorId, ParameterOverride, ProtocolVersion, Signature, SiteId, SiteLimits,
+    OperatorId, ParameterOverride, ProtocolVersion, PublicKey, Signature, SiteId, SiteLimits,
 };
 
 use super::identities::read_signed_identities;
@@ -37,7 +37,7 @@ pub enum ChangeArguments {
     },
     /// Add a warehouse site, with a new account for its warehouse
     AddSite {
-        /// JSON object with name, warehouse_key and limits
+        /// JSON object with name, warehouse_key, limits and an optional recovery_key
         #[arg(value_name = "FILE")]
         site_file: PathBuf,
     },
@@ -58,6 +58,18 @@ pub enum ChangeArguments {
         /// Stop the site from issuing receipts and opening accounts
         #[arg(long)]
         inactive: bool,
+    },
+    /// Replace both keys of a site's warehouse, which deletes its delegates
+    SiteKeys {
+        /// Id of the site
+        #[arg(long, value_name = "ID")]
+        site: SiteId,
+        /// New public key of the warehouse
+        #[arg(long, value_name = "HEX")]
+        warehouse_key: PublicKey,
+        /// New recovery key; without it the warehouse has none
+        #[arg(long, value_name = "HEX")]
+        recovery_key: Option<PublicKey>,
     },
     /// Reshare the group key among the same operators, or restart the running ceremony
     Refresh,
@@ -110,6 +122,15 @@ impl ChangeArguments {
                     capacity_tonnes,
                     is_active: !inactive,
                 },
+            },
+            Self::SiteKeys {
+                site,
+                warehouse_key: key,
+                recovery_key,
+            } => Change::SiteKeys {
+                site,
+                key,
+                recovery_key,
             },
             Self::Refresh => Change::Refresh,
             Self::Parameter { assignment } => Change::Parameter(assignment),

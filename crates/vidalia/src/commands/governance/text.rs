@@ -59,14 +59,25 @@ fn format_change(change: &Change) -> Vec<String> {
             "move operator {operator} to {peer_address:?} {api_url:?}"
         )],
         Change::AddSite(site) => vec![format!(
-            "add site {:?} with key {}: {}",
+            "add site {:?} with key {}{}: {}",
             site.name,
             site.warehouse_key,
+            (site.recovery_key).map_or(String::new(), |key| format!(" and recovery key {key}")),
             format_limits(&site.limits)
         )],
         Change::SiteLimits { site, limits } => {
             vec![format!("set site {site}: {}", format_limits(limits))]
         }
+        Change::SiteKeys {
+            site,
+            key,
+            recovery_key,
+        } => vec![format!(
+            "give the warehouse of site {site} the key {key} and {}",
+            recovery_key.map_or("no recovery key".to_owned(), |key| format!(
+                "the recovery key {key}"
+            ))
+        )],
         Change::Refresh => vec!["reshare the group key".to_owned()],
         Change::Parameter(change) => vec![format!("set {}={}", change.name, change.value)],
         Change::ProtocolVersion(version) => vec![format!("activate protocol version {version}")],

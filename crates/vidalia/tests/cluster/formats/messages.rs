@@ -469,6 +469,7 @@ fn encode_changes() -> Samples {
         Change::AddSite(SiteDefinition {
             name: "site".to_owned(),
             warehouse_key: PublicKey([46; 32]),
+            recovery_key: None,
             limits,
         }),
         Change::SiteLimits {

@@ -1,0 +1,66 @@
+//! Changes of an account's keys, after which the former keys have no hidden power.
+
+use vidalia_types::{
+    Account, AccountId, DealState, INHERITED_LOCKS_KEY, InheritedLocks, PublicKey,
+};
+
+use crate::{records::AccountRecord, system_table::DealRole, tables::Tables};
+
+impl Tables {
+    /// Returns account `id` with its true recovery key, which its leaf may hide.
+    pub(crate) fn get_signer_account(&self, id: AccountId) -> Option<Account> {
+        let account = self.get_account(id)?;
+        let authority = self.extensions.table.find_authority(id);
+        let inherited = authority.and_then(|authority| authority.inherited_locks);
+        Some(Account {
+            recovery_key: inherited.map_or(account.recovery_key, |locks| locks.recovery_key),
+            ..account
+        })
+    }
+
+    pub(crate) fn set_keys(&mut self, id: AccountId, key: PublicKey, recovery: Option<PublicKey>) {
+        (self.accounts).set_record(id.0 as usize, AccountRecord::new(key, recovery));
+    }
+
+    /// Ends a request that has set both keys of account `id`. It deletes the delegates. Locks must
+    /// survive, so the leaf shows `INHERITED_LOCKS_KEY` until the last of them ends.
+    pub(crate) fn finish_key_change(&mut self, id: AccountId) {
+        let Some(account) = self.get_account(id) else {
+            return;
+        };
+        let table = &mut self.extensions.table;
+        for deal in Vec::from_iter(table.iterate_deals(id, DealRole::Lock)) {
+            let Some(mut record) = table.take_deal(deal) else {
+                continue;
+            };
+            if let DealState::Locked(locks) = &mut record.state {
+                (locks.iter_mut()).for_each(|lock| lock.is_inherited |= lock.account == id);
+            }
+            table.store_deal(record);
+        }
+        let (has_locks, recovery_key) = (self.has_inherited_locks(id), account.recovery_key);
+        self.extensions.table.edit_authority(id, |authority| {
+            authority.delegates.clear();
+            authority.inherited_locks = has_locks.then_some(InheritedLocks { recovery_key });
+        });
+        if has_locks {
+            self.set_keys(id, account.key, Some(INHERITED_LOCKS_KEY));
+        }
+    }
+
+    /// Shows the recovery key of account `id` again if its last inherited lock has ended.
+    pub(crate) fn restore_recovery_key(&mut self, id: AccountId) {
+        if let Some(account) = self.get_signer_account(id)
+            && !self.has_inherited_locks(id)
+        {
+            (self.extensions.table)
+                .edit_authority(id, |authority| authority.inherited_locks = None);
+            self.set_keys(id, account.key, account.recovery_key);
+        }
+    }
+
+    fn has_inherited_locks(&self, id: AccountId) -> bool {
+        let mut deals = (self.extensions.table).iterate_deals(id, DealRole::InheritedLock);
+        deals.next().is_some()
+    }
+}

@@ -1,0 +1,126 @@
+//! The state that operation 9 of accounts needs: the system table, the block in execution, and the
+//! inner requests, which have a result but are in no batch.
+
+use vidalia_types::{
+    AccountId, Block, Cause, DERIVED_KEY, Exclusions, Extension, Height, INNER_EXPIRY_MS,
+    Operation, Outcome, PublicKey, ReceiptId, RegistryId, RequestId, RequestResult,
+    build_inner_body, compute_request_id, encode,
+};
+
+use crate::{error::require, system_table::SystemTable};
+
+/// Most operations of derived requests in one block, beyond which a request that derives more is
+/// rejected. With them, the changes of a block still fit the 20 bits of a cursor.
+const MAX_DERIVED_OPERATIONS: usize = 1 << 16;
+
+/// The index of a rejected operation, and the reason.
+pub(crate) type Rejection = (usize, Outcome);
+
+/// The first receipt and the first account that a request created, or 0.
+pub(crate) type FirstIds = (ReceiptId, AccountId);
+
+/// A committed leg or derived request.
+pub(crate) struct InnerResult {
+    pub(crate) key: PublicKey,
+    pub(crate) body: Vec<u8>,
+    pub(crate) result: RequestResult,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct ExtensionSavepoint {
+    table: usize,
+    inner_count: usize,
+    derived_count: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct Extensions {
+    pub(crate) table: SystemTable,
+    /// Whether the block in execution decodes operation 9 of accounts.
+    pub(crate) is_active: bool,
+    pub(crate) height: Height,
+    pub(crate) timestamp_ms: u64,
+    pub(crate) exclusions: Exclusions,
+    registry_id: RegistryId,
+    /// Those since the last result, in order.
+    pub(crate) inner_results: Vec<InnerResult>,
+    /// The operations of the derived requests of the block.
+    derived_count: usize,
+}
+
+impl Extensions {
+    pub(crate) fn new(registry_id: RegistryId) -> Self {
+        Self {
+            registry_id,
+            ..Self::default()
+        }
+    }
+
+    pub(crate) fn begin_block(&mut self, is_active: bool, block: &Block, excluded: &Exclusions) {
+        (self.is_active, self.timestamp_ms, self.derived_count) =
+            (is_active, block.timestamp_ms, 0);
+        self.height = block.height;
+        self.exclusions.clone_from(excluded);
+        self.inner_results.clear();
+    }
+
+    pub(crate) fn decode_operation(&self, operation: &Operation) -> Option<Extension> {
+        self.is_active
+            .then(|| Extension::from_operation(operation))?
+    }
+
+    pub(crate) fn compute_request_id(&self, key: &PublicKey, body: &[u8]) -> RequestId {
+        compute_request_id(&self.registry_id, key, body)
+    }
+
+    pub(crate) fn push_inner_result(&mut self, key: PublicKey, body: Vec<u8>, ids: FirstIds) {
+        let result = RequestResult {
+            request_id: self.compute_request_id(&key, &body),
+            expires_at_ms: INNER_EXPIRY_MS,
+            outcome: Outcome::Committed,
+            operation_index: 0,
+            first_receipt: ids.0,
+            first_account: ids.1,
+        };
+        self.inner_results.push(InnerResult { key, body, result });
+    }
+
+    /// Records that the ledger has applied `operations` in the name of `signer`.
+    pub(crate) fn push_derived_result(
+        &mut self,
+        signer: AccountId,
+        cause: Cause,
+        operations: Vec<Operation>,
+    ) {
+        self.derived_count += operations.len();
+        let body = build_inner_body(signer, 0, &Extension::Derived(cause), operations);
+        self.push_inner_result(DERIVED_KEY, encode(&body), FirstIds::default());
+    }
+
+    pub(crate) fn get_derived_count(&self) -> usize {
+        self.derived_count
+    }
+
+    /// Checks the block's limit if operations have been derived since their count was `previous`.
+    pub(crate) fn check_derived_count(&self, previous: usize) -> Result<(), Rejection> {
+        require(
+            self.derived_count <= previous.max(MAX_DERIVED_OPERATIONS),
+            (0, Outcome::QuotaExceeded),
+        )
+    }
+
+    #[inline]
+    pub(crate) fn create_savepoint(&self) -> ExtensionSavepoint {
+        ExtensionSavepoint {
+            table: self.table.create_savepoint(),
+            inner_count: self.inner_results.len(),
+            derived_count: self.derived_count,
+        }
+    }
+
+    pub(crate) fn roll_back(&mut self, savepoint: ExtensionSavepoint) {
+        self.table.roll_back(savepoint.table);
+        self.inner_results.truncate(savepoint.inner_count);
+        self.derived_count = savepoint.derived_count;
+    }
+}

@@ -1,0 +1,125 @@
+//! The receipts of a lock: how they are secured, and how they are freed.
+
+use std::collections::BTreeSet;
+
+use vidalia_types::{
+    AccountId, Cause, Deal, DealId, DealLock, DealRecord, DealState, LEDGER_ACCOUNT, Operation,
+    Outcome, PublicKey, SignerRole, VersionedReceipt,
+};
+
+use crate::{extensions::Rejection, tables::Tables};
+
+/// A block ends no further deal after this many expired records and released receipts.
+const MAX_EXPIRY_STEPS: usize = 4_096;
+/// The pledge to `LEDGER_ACCOUNT` and its release each use one version.
+const LOCK_VERSION_COUNT: u32 = 2;
+
+impl Tables {
+    /// Secures each receipt that a leg of `account` is the first to name, and records the lock.
+    pub(crate) fn add_lock(
+        &mut self,
+        (id, deal): (DealId, &Deal),
+        account: AccountId,
+        leg_keys: Vec<PublicKey>,
+    ) -> Result<(), Rejection> {
+        let mut lock = DealLock {
+            account,
+            leg_keys,
+            held_receipts: Vec::new(),
+            pledged_receipts: Vec::new(),
+            is_inherited: false,
+        };
+        let (mut named, mut pledges) = (BTreeSet::new(), Vec::new());
+        for step in deal.iterate_steps() {
+            if let Some(definition) = step.operation.map(Operation::get_definition)
+                && let Some((target, rule)) = definition.target.zip(definition.get_receipt_rule())
+                && named.insert(target.id)
+                && step.account == account
+            {
+                let pledge = self.secure_receipt(&mut lock, target, rule.role);
+                pledges.extend(pledge.map_err(|outcome| (step.index, outcome))?);
+            }
+        }
+        if !pledges.is_empty() {
+            (self.extensions).push_derived_result(account, Cause::Lock(id), pledges);
+        }
+        let mut locks = self.get_locks(id).to_vec();
+        locks.push(lock);
+        self.extensions.table.store_deal(DealRecord {
+            id,
+            deadline_ms: deal.deadline_ms,
+            state: DealState::Locked(locks),
+        });
+        Ok(())
+    }
+
+    /// Adds `target` to `lock`, and returns the pledge that this has taken, if any.
+    fn secure_receipt(
+        &mut self,
+        lock: &mut DealLock,
+        target: VersionedReceipt,
+        role: SignerRole,
+    ) -> Result<Option<Operation>, Outcome> {
+        if !role.is_holder() {
+            self.authorize_receipt(&target, lock.account, role)?;
+            lock.pledged_receipts.push(target.id);
+            return Ok(None);
+        }
+        // A version below `LOCK_VERSION_COUNT` becomes one that no pledge accepts.
+        let version = target.version.wrapping_sub(LOCK_VERSION_COUNT);
+        let pledge = Operation::Pledge {
+            receipt: VersionedReceipt { version, ..target },
+            to: LEDGER_ACCOUNT,
+        };
+        self.change_receipt::<true>(lock.account, &pledge)?;
+        lock.held_receipts.push(target.id);
+        Ok(Some(pledge))
+    }
+
+    pub(crate) fn get_locks(&self, id: DealId) -> &[DealLock] {
+        match self.extensions.table.find_deal(id) {
+            Some(DealRecord {
+                state: DealState::Locked(locks),
+                ..
+            }) => locks,
+            _ => &[],
+        }
+    }
+
+    /// Removes the record of deal `id`, frees the receipts of its locks, and returns those locks.
+    pub(crate) fn end_deal(&mut self, id: DealId) -> Vec<DealLock> {
+        let record = self.extensions.table.take_deal(id);
+        let Some(DealState::Locked(locks)) = record.map(|record| record.state) else {
+            return Vec::new();
+        };
+        let held_receipts = locks.iter().flat_map(|lock| &lock.held_receipts);
+        // Only an unverified snapshot, which the root then refutes, can make a release fail.
+        let releases = Vec::from_iter(held_receipts.filter_map(|&id| {
+            let version = self.get_active_receipt(id).ok()?.version;
+            let receipt = VersionedReceipt { id, version };
+            let release = Operation::Release { receipt };
+            let result = self.change_receipt::<true>(LEDGER_ACCOUNT, &release);
+            result.ok().map(|_| release)
+        }));
+        if !releases.is_empty() {
+            (self.extensions).push_derived_result(LEDGER_ACCOUNT, Cause::Unlock(id), releases);
+        }
+        for lock in locks.iter().filter(|lock| lock.is_inherited) {
+            self.restore_recovery_key(lock.account);
+        }
+        locks
+    }
+
+    /// Ends the deals whose deadlines the block in execution has reached, earliest first.
+    pub(crate) fn end_expired_deals(&mut self) {
+        let mut step_count = 0;
+        while step_count < MAX_EXPIRY_STEPS
+            && let Some(id) =
+                (self.extensions.table).find_expired_deal(self.extensions.timestamp_ms)
+        {
+            let count_receipts =
+                |lock: &DealLock| lock.held_receipts.len() + lock.pledged_receipts.len();
+            step_count += 1 + self.end_deal(id).iter().map(count_receipts).sum::<usize>();
+        }
+    }
+}

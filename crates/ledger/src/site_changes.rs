@@ -1,0 +1,99 @@
+//! The changes of sites that a quorum approves.
+
+use vidalia_governance::SiteTable;
+use vidalia_types::{
+    Cause, Operation, Outcome, ProtocolVersion, PublicKey, Site, SiteDefinition, SiteId,
+    SiteLimits,
+    limits::{MAX_SITE_NAME_BYTES, MAX_SITES},
+};
+
+use crate::{
+    error::require,
+    tables::{Tables, get_account_capacity, get_receipt_capacity},
+};
+
+impl Tables {
+    /// Checks that the quotas, or the receipts of a site that has more, stay within the registry's
+    /// capacity if `site` has `limits` and `receipt_count`.
+    fn check_capacity(
+        &self,
+        site: SiteId,
+        limits: SiteLimits,
+        receipt_count: u64,
+    ) -> Result<(), Outcome> {
+        let others = (self.sites.get_list().sites.iter()).filter(|other| other.id != site);
+        let sites = others
+            .map(|other| (other.limits, other.receipt_count))
+            .chain([(limits, receipt_count)]);
+        let (receipt_quota, account_quota) = sites.fold((0u64, 0u32), |sums, (limits, count)| {
+            (
+                sums.0.saturating_add(limits.receipt_quota.max(count)),
+                sums.1.saturating_add(limits.account_quota),
+            )
+        });
+        require(
+            receipt_quota <= get_receipt_capacity(&self.rules.parameters)
+                && account_quota <= get_account_capacity(&self.rules.parameters),
+            Outcome::CapacityExceeded,
+        )
+    }
+}
+
+impl SiteTable for Tables {
+    fn add_site(&mut self, definition: &SiteDefinition) -> Result<(), Outcome> {
+        let site_count = self.sites.get_list().sites.len();
+        let id = SiteId(site_count as u32);
+        require(
+            definition.name.len() <= MAX_SITE_NAME_BYTES,
+            Outcome::InvalidOperation,
+        )?;
+        require(site_count < MAX_SITES, Outcome::CapacityExceeded)?;
+        self.check_capacity(id, definition.limits, 0)?;
+        let warehouse = self.add_account(definition.warehouse_key, definition.recovery_key)?;
+        self.sites.push_site(Site {
+            id,
+            name: definition.name.clone(),
+            warehouse,
+            limits: definition.limits,
+            next_serial: 0,
+            receipt_count: 0,
+            account_count: 0,
+            totals: Vec::new(),
+        });
+        Ok(())
+    }
+
+    fn set_site_limits(&mut self, id: SiteId, limits: SiteLimits) -> Result<(), Outcome> {
+        let site = self.sites.get_site(id)?;
+        let used_count = match self.rules.has_version(ProtocolVersion::V2) {
+            true => self.active.get_counts(id).get_total(),
+            false => site.receipt_count,
+        };
+        require(
+            limits.receipt_quota >= used_count && limits.account_quota >= site.account_count,
+            Outcome::QuotaExceeded,
+        )?;
+        self.check_capacity(id, limits, site.receipt_count)?;
+        self.sites.set_limits(id, limits)?;
+        Ok(())
+    }
+
+    fn set_site_keys(
+        &mut self,
+        id: SiteId,
+        key: PublicKey,
+        recovery_key: Option<PublicKey>,
+    ) -> Result<(), Outcome> {
+        let warehouse = self.sites.get_site(id)?.warehouse;
+        self.check_keys(warehouse, key, recovery_key)?;
+        self.set_keys(warehouse, key, recovery_key);
+        self.finish_key_change(warehouse);
+        let cause = Cause::SiteKeys(
+            self.extensions.height,
+            self.extensions.get_derived_count() as u32,
+        );
+        let rotation = Operation::RotateKey { key, recovery_key };
+        (self.extensions).push_derived_result(warehouse, cause, vec![rotation]);
+        Ok(())
+    }
+}

@@ -1,0 +1,41 @@
+//! Proofs of the system table.
+
+use vidalia_merkle::append_path;
+use vidalia_types::{
+    Checkpoint, SYSTEM_TABLE_INDEX, SystemInclusion, SystemKey, SystemProof, limits::FORMAT_VERSION,
+};
+
+use crate::{LedgerReader, LedgerResult};
+
+impl LedgerReader {
+    /// Proves the record of `key`, or its absence, against `checkpoint`.
+    pub fn prove_system_record(
+        &self,
+        checkpoint: &Checkpoint,
+        key: SystemKey,
+    ) -> LedgerResult<SystemProof> {
+        let view = self.shared.views.lock().find_state(checkpoint)?;
+        let proved = (view.system_table.get_head()).zip(view.system_table.prove_key(key));
+        let inclusion = proved.map(|(table, (index, leaf, path))| {
+            let mut table_path = Vec::new();
+            append_path(
+                view.system_leaves.clone(),
+                SYSTEM_TABLE_INDEX as usize,
+                &mut table_path,
+            );
+            SystemInclusion {
+                table,
+                table_path,
+                index,
+                leaf,
+                path,
+            }
+        });
+        Ok(SystemProof {
+            format_version: FORMAT_VERSION,
+            checkpoint: *checkpoint,
+            state: view.summary,
+            inclusion,
+        })
+    }
+}

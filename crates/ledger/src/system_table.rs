@@ -1,0 +1,317 @@
+//! The records of accounts and deals, their indexes and their tree.
+//!
+//! A request changes only the map. Each commit moves its changed keys into the tree in ascending
+//! order, so the position of a leaf does not depend on rejected requests.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
+
+use rpds::RedBlackTreeMapSync;
+use vidalia_merkle::PersistentTree;
+use vidalia_types::{
+    AccountId, Authority, DealId, DealRecord, DealState, Hash, ReceiptId, SystemKey, SystemLeaf,
+    SystemRecord, TreeHead, encode, hash_leaf,
+};
+
+/// A `SystemLeaf` that shares its record. Both have the same encoding.
+type SharedLeaf = (Arc<SystemRecord>, SystemKey);
+
+/// The table as of one commit. A clone copies no record.
+#[derive(Clone, Default)]
+pub(crate) struct SystemView {
+    tree: PersistentTree<SharedLeaf>,
+    indexes: RedBlackTreeMapSync<SystemKey, usize>,
+}
+
+fn encode_leaf((record, next_key): &SharedLeaf) -> Vec<u8> {
+    encode(&(&**record, next_key))
+}
+
+impl SystemView {
+    /// Returns `None` for an empty table, which is no part of the system tree.
+    pub(crate) fn get_head(&self) -> Option<TreeHead> {
+        (self.tree.get_size() > 0).then(|| self.tree.get_head())
+    }
+
+    pub(crate) fn copy_nodes(&self, level: u32) -> Vec<Hash> {
+        self.tree.copy_nodes(level)
+    }
+
+    pub(crate) fn encode_leaves(&self, indexes: Range<usize>) -> Vec<Vec<u8>> {
+        Vec::from_iter(indexes.map(|index| encode_leaf(self.get_leaf(index))))
+    }
+
+    pub(crate) fn find_record(&self, key: SystemKey) -> Option<&SystemRecord> {
+        Some(&self.get_leaf(*self.indexes.get(&key)?).0)
+    }
+
+    /// Returns the leaf that covers `key`, with its index and its path.
+    pub(crate) fn prove_key(&self, key: SystemKey) -> Option<(u64, SystemLeaf, Vec<Hash>)> {
+        let index = self.find_covering_index(key)?;
+        let ((record, next_key), path) = self.tree.prove_value(index)?;
+        let (record, next_key) = (SystemRecord::clone(record), *next_key);
+        Some((index as u64, SystemLeaf { record, next_key }, path))
+    }
+
+    /// Returns the index of the highest key up to `key`, or else of the highest of all.
+    fn find_covering_index(&self, key: SystemKey) -> Option<usize> {
+        let entry = self.indexes.range(..=key).next_back();
+        entry.or(self.indexes.last()).map(|(_, index)| *index)
+    }
+
+    fn get_leaf(&self, index: usize) -> &SharedLeaf {
+        (self.tree.get_value(index)).expect("each index has a leaf")
+    }
+
+    fn store_leaf(&mut self, index: usize, leaf: SharedLeaf) {
+        (self.tree).store_value(index, hash_leaf(&encode_leaf(&leaf)), leaf);
+    }
+
+    /// Sets `next_key` of the leaf that covers `key`, and returns its previous value.
+    fn replace_link(&mut self, key: SystemKey, next_key: SystemKey) -> Option<SystemKey> {
+        let index = self.find_covering_index(key)?;
+        let (record, previous) = self.get_leaf(index).clone();
+        self.store_leaf(index, (record, next_key));
+        Some(previous)
+    }
+
+    fn store_record(&mut self, key: SystemKey, record: Arc<SystemRecord>) {
+        if let Some(&index) = self.indexes.get(&key) {
+            return self.store_leaf(index, (record, self.get_leaf(index).1));
+        }
+        let (next_key, index) = (self.replace_link(key, key), self.tree.get_size());
+        self.store_leaf(index, (record, next_key.unwrap_or(key)));
+        self.indexes.insert_mut(key, index);
+    }
+
+    /// The last leaf takes the index of the removed one.
+    fn remove_record(&mut self, key: SystemKey) {
+        let Some(&index) = self.indexes.get(&key) else {
+            return;
+        };
+        self.indexes.remove_mut(&key);
+        self.replace_link(key, self.get_leaf(index).1);
+        let last = self.get_leaf(self.tree.get_size() - 1).clone();
+        self.tree.remove_last();
+        if index < self.tree.get_size() {
+            self.indexes.insert_mut(last.0.get_key(), index);
+            self.store_leaf(index, last);
+        }
+    }
+}
+
+/// Why the record of a deal counts against an account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum DealRole {
+    Lock,
+    InheritedLock,
+    Closure,
+}
+
+fn set_membership<T: Ord>(set: &mut BTreeSet<T>, item: T, is_member: bool) {
+    _ = match is_member {
+        true => set.insert(item),
+        false => set.remove(&item),
+    };
+}
+
+/// Functions of the records.
+#[derive(Default)]
+struct Indexes {
+    /// One bit for each account with an `Authority`, so that other accounts cost no search.
+    authority_bits: Vec<u64>,
+    deadlines: BTreeSet<(u64, DealId)>,
+    account_deals: BTreeSet<(AccountId, DealRole, DealId)>,
+    /// The `pledged_receipts` of all locks.
+    locked_receipts: BTreeSet<ReceiptId>,
+}
+
+impl Indexes {
+    fn update_record(&mut self, record: &SystemRecord, is_member: bool) {
+        match record {
+            SystemRecord::Authority(authority) => {
+                let (index, mask) = locate_bit(authority.account);
+                let bits = &mut self.authority_bits;
+                bits.resize(bits.len().max(index + 1), 0);
+                bits[index] = bits[index] & !mask | if is_member { mask } else { 0 };
+            }
+            SystemRecord::Deal(record) => self.update_deal(record, is_member),
+        }
+    }
+
+    fn update_deal(&mut self, record: &DealRecord, is_member: bool) {
+        set_membership(
+            &mut self.deadlines,
+            (record.deadline_ms, record.id),
+            is_member,
+        );
+        let mut update_role = |account, role| {
+            set_membership(
+                &mut self.account_deals,
+                (account, role, record.id),
+                is_member,
+            )
+        };
+        match &record.state {
+            DealState::Withdrawn(account) | DealState::Committed(account) => {
+                update_role(*account, DealRole::Closure);
+            }
+            DealState::Locked(locks) => {
+                for lock in locks {
+                    let role = match lock.is_inherited {
+                        true => DealRole::InheritedLock,
+                        false => DealRole::Lock,
+                    };
+                    update_role(lock.account, role);
+                    for id in &lock.pledged_receipts {
+                        set_membership(&mut self.locked_receipts, *id, is_member);
+                    }
+                }
+            }
+        }
+    }
+}
+
+#[inline]
+fn locate_bit(account: AccountId) -> (usize, u64) {
+    (
+        (account.0 / u64::BITS) as usize,
+        1 << (account.0 % u64::BITS),
+    )
+}
+
+#[derive(Default)]
+pub(crate) struct SystemTable {
+    records: BTreeMap<SystemKey, Arc<SystemRecord>>,
+    indexes: Indexes,
+    /// The previous record of each uncommitted change, in order.
+    journal: Vec<(SystemKey, Option<Arc<SystemRecord>>)>,
+    committed: SystemView,
+}
+
+impl SystemTable {
+    /// Returns the table with `leaves`, if they have `head`.
+    pub(crate) fn from_leaves(leaves: Vec<SystemLeaf>, head: Option<TreeHead>) -> Option<Self> {
+        let leaves = (leaves.into_iter()).map(|leaf| (Arc::new(leaf.record), leaf.next_key));
+        let mut table = Self::default();
+        table.committed.tree =
+            PersistentTree::from_iter(leaves.map(|leaf| (hash_leaf(&encode_leaf(&leaf)), leaf)));
+        (table.committed.get_head() == head).then_some(())?;
+        for index in 0..table.committed.tree.get_size() {
+            let record = table.committed.get_leaf(index).0.clone();
+            table.committed.indexes.insert_mut(record.get_key(), index);
+            table.replace_record(record.get_key(), Some(record));
+        }
+        Some(table)
+    }
+
+    pub(crate) fn get_view(&self) -> &SystemView {
+        &self.committed
+    }
+
+    #[inline]
+    pub(crate) fn has_authority(&self, account: AccountId) -> bool {
+        let (index, mask) = locate_bit(account);
+        (self.indexes.authority_bits.get(index)).is_some_and(|bits| bits & mask != 0)
+    }
+
+    #[inline]
+    pub(crate) fn find_authority(&self, account: AccountId) -> Option<&Authority> {
+        self.has_authority(account).then_some(())?;
+        (self.records.get(&SystemKey::Authority(account)))?.as_authority()
+    }
+
+    pub(crate) fn find_deal(&self, id: DealId) -> Option<&DealRecord> {
+        self.records.get(&SystemKey::Deal(id))?.as_deal()
+    }
+
+    /// Returns the deal with the earliest deadline, if that is at most `now_ms`.
+    pub(crate) fn find_expired_deal(&self, now_ms: u64) -> Option<DealId> {
+        let (deadline_ms, id) = *self.indexes.deadlines.first()?;
+        (deadline_ms <= now_ms).then_some(id)
+    }
+
+    pub(crate) fn iterate_deals(
+        &self,
+        account: AccountId,
+        role: DealRole,
+    ) -> impl Iterator<Item = DealId> {
+        let range = (account, role, DealId([0; 32]))..=(account, role, DealId([u8::MAX; 32]));
+        self.indexes.account_deals.range(range).map(|entry| entry.2)
+    }
+
+    /// Returns whether the pledgee of receipt `id` has locked it.
+    #[inline]
+    pub(crate) fn is_locked(&self, id: ReceiptId) -> bool {
+        self.indexes.locked_receipts.contains(&id)
+    }
+
+    /// Edits the authority of `account`, which has a record only while it differs from a new one.
+    pub(crate) fn edit_authority<T>(
+        &mut self,
+        account: AccountId,
+        edit: impl FnOnce(&mut Authority) -> T,
+    ) -> T {
+        let (empty, previous) = (Authority::new(account), self.find_authority(account));
+        let previous = previous.unwrap_or(&empty);
+        let mut authority = previous.clone();
+        let value = edit(&mut authority);
+        if authority != *previous {
+            let record = (authority != empty).then_some(SystemRecord::Authority(authority));
+            self.set_record(SystemKey::Authority(account), record);
+        }
+        value
+    }
+
+    pub(crate) fn store_deal(&mut self, record: DealRecord) {
+        self.set_record(SystemKey::Deal(record.id), Some(SystemRecord::Deal(record)));
+    }
+
+    pub(crate) fn take_deal(&mut self, id: DealId) -> Option<DealRecord> {
+        let record = self.find_deal(id)?.clone();
+        self.set_record(SystemKey::Deal(id), None);
+        Some(record)
+    }
+
+    fn set_record(&mut self, key: SystemKey, record: Option<SystemRecord>) {
+        let previous = self.replace_record(key, record.map(Arc::new));
+        self.journal.push((key, previous));
+    }
+
+    fn replace_record(
+        &mut self,
+        key: SystemKey,
+        record: Option<Arc<SystemRecord>>,
+    ) -> Option<Arc<SystemRecord>> {
+        let previous = self.records.remove(&key);
+        (previous.iter()).for_each(|previous| self.indexes.update_record(previous, false));
+        if let Some(record) = record {
+            self.indexes.update_record(&record, true);
+            self.records.insert(key, record);
+        }
+        previous
+    }
+
+    #[inline]
+    pub(crate) fn create_savepoint(&self) -> usize {
+        self.journal.len()
+    }
+
+    pub(crate) fn roll_back(&mut self, savepoint: usize) {
+        for (key, previous) in self.journal.split_off(savepoint).into_iter().rev() {
+            self.replace_record(key, previous);
+        }
+    }
+
+    pub(crate) fn commit(&mut self) {
+        for key in BTreeSet::from_iter(self.journal.drain(..).map(|(key, _)| key)) {
+            match self.records.get(&key) {
+                Some(record) => self.committed.store_record(key, record.clone()),
+                None => self.committed.remove_record(key),
+            }
+        }
+    }
+}

@@ -1,0 +1,395 @@
+//! Deals and locks, case by case. Receipt `i` starts with account `i mod 8`.
+
+use vidalia_types::{Outcome::*, *};
+
+use crate::{
+    blocks::{build_test_genesis, encode_request},
+    deal_workload::build_leg_signature,
+    harness::*,
+};
+
+const HOUR_MS: u64 = 3_600_000;
+
+pub fn build_pledge(id: u64, version: u32, to: u32) -> Operation {
+    let (receipt, to) = (name_receipt(id, version), AccountId(to));
+    Operation::Pledge { receipt, to }
+}
+
+pub fn build_release(id: u64, version: u32) -> Operation {
+    let receipt = name_receipt(id, version);
+    Operation::Release { receipt }
+}
+
+pub fn build_rotation(key: PublicKey, recovery_key: Option<PublicKey>) -> Operation {
+    Operation::RotateKey { key, recovery_key }
+}
+
+impl Harness {
+    /// Returns a deal that is valid for an hour.
+    pub fn draft_deal(&mut self, lockers: &[u32], legs: &[(u32, &[Operation])]) -> Deal {
+        self.nonce += 1;
+        Deal {
+            valid_from_ms: self.now_ms,
+            deadline_ms: self.now_ms + HOUR_MS,
+            nonce: self.nonce,
+            locking_accounts: Vec::from_iter(lockers.iter().copied().map(AccountId)),
+            legs: Vec::from_iter(legs.iter().map(|(account, operations)| Leg {
+                account: AccountId(*account),
+                operations: operations.to_vec(),
+            })),
+        }
+    }
+
+    /// Signs the legs at the indexes of `keys`, which ascend.
+    pub fn sign_with_keys(&self, deal: &Deal, keys: &[(usize, PublicKey)]) -> SignedDeal {
+        let registry_id = self.ledger.get_summary().registry_id;
+        let sign = |(index, key): &(_, _)| build_leg_signature(&registry_id, deal, *index, *key);
+        let mut signatures = Vec::from_iter(keys.iter().map(sign));
+        signatures.sort_by_key(|entry| (entry.leg_index, entry.key));
+        let deal = deal.clone();
+        SignedDeal { signatures, deal }
+    }
+
+    /// Signs the legs of `signers` with their current keys.
+    pub fn sign_deal(&self, deal: &Deal, signers: &[u32]) -> SignedDeal {
+        let legs = deal.legs.iter().enumerate();
+        let legs = legs.filter(|(_, leg)| signers.contains(&leg.account.0));
+        let keys =
+            legs.map(|(index, leg)| (index, self.reader.get_account(leg.account).unwrap().key));
+        self.sign_with_keys(deal, &Vec::from_iter(keys))
+    }
+
+    /// Returns the `operation_index` and the outcome.
+    pub fn submit_extension(&mut self, signer: u32, extension: Extension) -> (u8, Outcome) {
+        let result = self.submit_operations(signer, vec![extension.to_operation()]);
+        (result.operation_index, result.outcome)
+    }
+
+    pub fn submit_deal(&mut self, signed: &SignedDeal) -> (u8, Outcome) {
+        self.submit_extension(7, Extension::SubmitDeal(signed.clone()))
+    }
+
+    fn lock_deal(&mut self, deal: &Deal, account: u32) -> (u8, Outcome) {
+        let lock = Extension::LockDeal(self.sign_deal(deal, &[account]), AccountId(account));
+        self.submit_extension(account, lock)
+    }
+
+    fn withdraw_deal(&mut self, deal: &Deal, account: u32) -> (u8, Outcome) {
+        self.submit_extension(account, Extension::WithdrawDeal(deal.clone()))
+    }
+
+    fn get_parties(&self, id: u64) -> (u32, Option<u32>) {
+        let receipt = self.get_receipt(id);
+        (receipt.holder.0, receipt.pledgee.map(|pledgee| pledgee.0))
+    }
+
+    fn draft_swap(&mut self) -> Deal {
+        let (first, second) = ([build_transfer(1, 0, 2)], [build_transfer(2, 0, 1)]);
+        self.draft_deal(&[], &[(1, &first), (2, &second)])
+    }
+
+    /// Account 1 sells receipt 1 to account 2, and account 3 confirms.
+    fn lock_sale(&mut self) -> Deal {
+        let deal = self.draft_deal(&[1], &[(1, &[build_transfer(1, 2, 2)]), (3, &[])]);
+        assert_eq!(self.lock_deal(&deal, 1), (0, Committed));
+        deal
+    }
+
+    /// Returns a deal that uses no version, so that only its record prevents a repetition.
+    fn draft_opening(&mut self) -> Deal {
+        let (key, recovery_key) = (create_key(1), None);
+        self.draft_deal(&[], &[(0, &[Operation::OpenAccount { key, recovery_key }])])
+    }
+
+    /// Executes a restart block at `now_ms` that excludes `periods`.
+    fn declare_restart(&mut self, periods: std::ops::Range<Period>) {
+        let position = self.ledger.get_position();
+        let document = RestartDocument {
+            number: 1,
+            base_height: position.height,
+            timestamp_ms: self.now_ms,
+            excluded_periods: periods,
+            ..RestartDocument::default()
+        };
+        let block = document.build_block();
+        (self
+            .ledger
+            .execute_block(&block, document.compute_hash(), &[]))
+        .unwrap();
+    }
+}
+
+#[test]
+fn give_legs_an_outcome_only_when_the_whole_deal_commits() {
+    let mut harness = Harness::new(8);
+    let deal = harness.draft_swap();
+    let signed = harness.sign_deal(&deal, &[1, 2]);
+    let registry_id = harness.ledger.get_summary().registry_id;
+    let ids = signed.signatures.iter().map(|entry| entry.request_id);
+    let ids = Vec::from_iter(ids.chain([deal.compute_id().compute_commit_id(&registry_id)]));
+    assert_eq!(
+        harness.submit_deal(&harness.sign_deal(&deal, &[1])),
+        (3, WrongKey)
+    );
+    let alone = encode_request(
+        &derive_key(1),
+        &deal.legs[0].build_body(deal.compute_id(), 0),
+    );
+    harness.now_ms = deal.deadline_ms - 1_000;
+    assert_eq!(harness.execute_request(&alone), None);
+    assert!(
+        ids.iter()
+            .all(|id| harness.reader.find_result_height(id).is_none())
+    );
+    assert_eq!(harness.get_parties(1), (1, None));
+
+    assert_eq!(harness.submit_deal(&signed), (0, Committed));
+    assert_eq!(
+        [1, 2].map(|id| harness.get_parties(id)),
+        [(2, None), (1, None)]
+    );
+    assert_eq!(harness.find_result(&alone).unwrap().outcome, Committed);
+    assert!(ids.iter().all(|id| harness.reader.has_committed(id)));
+    assert_eq!(harness.withdraw_deal(&deal, 1), (0, VersionConflict));
+}
+
+#[test]
+fn refuse_a_signature_in_another_deal_or_on_another_leg() {
+    let mut harness = Harness::new(8);
+    let swap = harness.draft_swap();
+    let mut gift = harness.sign_deal(&swap, &[1]);
+    gift.deal.legs.pop();
+    assert_eq!(harness.submit_deal(&gift), (1, WrongKey));
+    let confirmed = harness.draft_deal(&[], &[(1, &[build_transfer(1, 0, 2)]), (3, &[]), (3, &[])]);
+    let mut signed = harness.sign_deal(&confirmed, &[1, 3]);
+    signed.signatures[2].request_id = signed.signatures[1].request_id;
+    assert_eq!(harness.submit_deal(&signed), (4, WrongKey));
+}
+
+#[test]
+fn never_apply_a_committed_withdrawn_or_expired_deal() {
+    let mut harness = Harness::new(8);
+    let deals = [(); 3].map(|()| harness.draft_opening());
+    let [committed, withdrawn, expired] =
+        deals.each_ref().map(|deal| harness.sign_deal(deal, &[0]));
+    assert_eq!(harness.submit_deal(&committed), (0, Committed));
+    assert_eq!(harness.withdraw_deal(&withdrawn.deal, 0), (0, Committed));
+    harness.now_ms = expired.deal.deadline_ms - 10_000;
+    harness.execute_block(&[]);
+    harness.write_snapshot();
+    let mut harness = harness.restart();
+    assert_eq!(harness.submit_deal(&committed), (0, VersionConflict));
+    assert_eq!(harness.submit_deal(&withdrawn), (1, VersionConflict));
+    harness.now_ms = expired.deal.deadline_ms;
+    for signed in [&expired, &committed, &withdrawn] {
+        assert_eq!(harness.submit_deal(signed), (0, VersionConflict));
+    }
+    let summary = harness.ledger.get_summary();
+    assert_eq!((summary.accounts.size, summary.system.size), (9, 4));
+}
+
+#[test]
+fn void_deals_that_may_have_ended_in_lost_blocks() {
+    let mut harness = Harness::new(8);
+    let (sale, opening) = (harness.lock_sale(), harness.draft_opening());
+    let period = Period::from_timestamp(harness.now_ms);
+    harness.now_ms += 10_000;
+    let mut later = harness.draft_opening();
+    later.valid_from_ms += 2_000;
+    harness.declare_restart(period..Period(period.0 + 10));
+    harness.now_ms += 100_000;
+    for deal in [&sale, &opening, &later] {
+        assert_eq!(
+            harness.submit_deal(&harness.sign_deal(deal, &[0, 3])),
+            (0, VersionConflict)
+        );
+    }
+    assert_eq!(harness.withdraw_deal(&sale, 1), (0, Committed));
+    assert_eq!(harness.get_parties(1), (1, None));
+    let deal = harness.draft_opening();
+    assert_eq!(
+        harness.submit_deal(&harness.sign_deal(&deal, &[0])),
+        (0, Committed)
+    );
+}
+
+#[test]
+fn keep_a_deal_committed_after_a_reset_of_block_time() {
+    let mut harness = Harness::new(8);
+    let deal = harness.draft_opening();
+    let (signed, true_ms) = (harness.sign_deal(&deal, &[0]), harness.now_ms + 10_000);
+    assert_eq!(harness.submit_deal(&signed), (0, Committed));
+    // This block removes the record.
+    harness.now_ms += 100 * HOUR_MS;
+    harness.execute_block(&[]);
+    let period = Period::from_timestamp(harness.now_ms);
+    harness.now_ms = true_ms;
+    harness.declare_restart(Period(period.0 - 150)..period.get_next());
+    assert_eq!(harness.submit_deal(&signed), (0, VersionConflict));
+}
+
+#[test]
+fn let_nothing_that_a_locked_seller_does_stop_the_sale() {
+    let mut harness = Harness::new(8);
+    let deal = harness.lock_sale();
+    assert_eq!(harness.get_parties(1), (1, Some(LEDGER_ACCOUNT.0)));
+    harness.expect_outcome(1, build_transfer(1, 1, 4), Pledged);
+    harness.expect_outcome(1, build_release(1, 1), NotPledgee);
+    assert_eq!(harness.withdraw_deal(&deal, 1), (1, Pledged));
+    assert_eq!(harness.withdraw_deal(&deal, 4), (0, InvalidOperation));
+    let body = harness.build_body(LEDGER_ACCOUNT.0, vec![build_release(1, 1)]);
+    let result = harness.execute_request(&encode_request(&DERIVED_KEY, &body));
+    assert_eq!(result.unwrap().outcome, WrongKey);
+    harness.expect_outcome(1, build_rotation(create_key(1), None), Committed);
+    let consent = Consent {
+        transfers: true,
+        ..Consent::default()
+    };
+    harness.submit_extension(2, Extension::SetConsent(consent));
+
+    assert_eq!(
+        harness.submit_deal(&harness.sign_deal(&deal, &[])),
+        (3, WrongKey)
+    );
+    assert_eq!(
+        harness.submit_deal(&harness.sign_deal(&deal, &[3])),
+        (0, Committed)
+    );
+    assert_eq!(harness.get_parties(1), (2, None));
+}
+
+#[test]
+fn lock_only_a_deal_that_lacks_nothing_but_signatures() {
+    let mut harness = Harness::new(8);
+    let transfers = [build_transfer(1, 2, 2), build_transfer(4, 0, 2)];
+    let deal = harness.draft_deal(&[1], &[(1, &transfers[..1]), (5, &transfers[1..])]);
+    assert_eq!(harness.lock_deal(&deal, 1), (4, NotHolder));
+    let (receipt, quantities) = (
+        name_receipt(1, 2),
+        vec![1, harness.get_receipt(1).quantity - 1],
+    );
+    let deal = harness.draft_deal(
+        &[1],
+        &[(
+            1,
+            &[Operation::Split {
+                receipt,
+                quantities,
+            }],
+        )],
+    );
+    assert_eq!(harness.lock_deal(&deal, 1), (2, InvalidOperation));
+    assert_eq!(harness.get_receipt(1).version, 0);
+}
+
+#[test]
+fn free_receipts_at_the_deadline_and_when_another_party_withdraws() {
+    for is_withdrawn in [false, true] {
+        let mut harness = Harness::new(8);
+        let deal = harness.lock_sale();
+        harness.now_ms = deal.deadline_ms - 1;
+        match is_withdrawn {
+            true => assert_eq!(harness.withdraw_deal(&deal, 3), (0, Committed)),
+            false => {
+                harness.execute_block(&[]);
+                assert_eq!(harness.get_parties(1), (1, Some(LEDGER_ACCOUNT.0)));
+                assert_eq!(harness.execute_block(&[]).digest.record.results.size, 1);
+            }
+        }
+        assert_eq!(harness.get_parties(1), (1, None));
+        assert_eq!(
+            harness.submit_deal(&harness.sign_deal(&deal, &[1, 3])).1,
+            VersionConflict
+        );
+    }
+}
+
+#[test]
+fn show_no_true_pair_of_keys_while_a_former_owner_has_a_lock() {
+    let mut harness = Harness::new(8);
+    harness.expect_outcome(1, build_pledge(1, 0, 2), Committed);
+    let deal = harness.draft_deal(&[2], &[(2, &[build_release(1, 1)]), (3, &[])]);
+    assert_eq!(harness.lock_deal(&deal, 2), (0, Committed));
+    harness.expect_outcome(2, build_release(1, 1), Pledged);
+    let [key, recovery_key, next_key] = [1, 2, 3].map(create_key);
+    harness.expect_outcome(2, build_rotation(key, Some(recovery_key)), Committed);
+    let get_keys = |harness: &Harness| {
+        let account = harness.reader.get_account(AccountId(2)).unwrap();
+        (account.key, account.recovery_key)
+    };
+    assert_eq!(get_keys(&harness), (key, Some(INHERITED_LOCKS_KEY)));
+    for (signing_key, expected) in [(INHERITED_LOCKS_KEY, WrongKey), (recovery_key, Committed)] {
+        let body = harness.build_body(2, vec![build_rotation(next_key, Some(recovery_key))]);
+        let result = harness.execute_request(&encode_request(&signing_key, &body));
+        assert_eq!(result.unwrap().outcome, expected);
+    }
+    assert_eq!(get_keys(&harness), (next_key, Some(INHERITED_LOCKS_KEY)));
+    harness.now_ms = deal.deadline_ms;
+    harness.execute_block(&[]);
+    assert_eq!(get_keys(&harness), (next_key, Some(recovery_key)));
+    harness.expect_outcome(2, build_release(1, 1), Committed);
+}
+
+#[test]
+fn keep_chosen_parts_pledged_in_a_partial_release() {
+    let mut harness = Harness::new(8);
+    harness.expect_outcome(1, build_pledge(1, 0, 2), Committed);
+    let (receipt, quantities) = (
+        name_receipt(1, 2),
+        vec![9, harness.get_receipt(1).quantity - 9],
+    );
+    let pledge = Extension::PledgePart {
+        index: 1,
+        to: AccountId(2),
+    };
+    let split = [
+        Operation::Split {
+            receipt,
+            quantities,
+        },
+        pledge.to_operation(),
+    ];
+    let deal = harness.draft_deal(&[], &[(2, &[build_release(1, 1)]), (1, &split)]);
+    assert_eq!(
+        harness.submit_deal(&harness.sign_deal(&deal, &[1, 2])),
+        (0, Committed)
+    );
+    assert_eq!(
+        [8, 9].map(|id| harness.get_parties(id)),
+        [(1, None), (1, Some(2))]
+    );
+}
+
+#[test]
+fn bound_the_locks_and_the_withdrawals_of_each_account() {
+    let mut harness = Harness::new(8);
+    for is_lock in [true, false] {
+        let requests = Vec::from_iter((0..=MAX_ACCOUNT_DEALS).map(|_| {
+            let deal = harness.draft_deal(&[1], &[(1, &[]), (2, &[build_transfer(2, 0, 3)])]);
+            let extension = match is_lock {
+                true => Extension::LockDeal(harness.sign_deal(&deal, &[1]), AccountId(1)),
+                false => Extension::WithdrawDeal(deal),
+            };
+            harness.build_request(1, vec![extension.to_operation()])
+        }));
+        let mut outcomes = harness.execute_block(&requests).outcomes;
+        assert_eq!(outcomes.pop(), Some(Some(QuotaExceeded)));
+        assert_eq!(outcomes, [Some(Committed); MAX_ACCOUNT_DEALS]);
+    }
+    harness.now_ms += HOUR_MS;
+    harness.execute_block(&[]);
+    assert_eq!(harness.ledger.get_summary().system.size, 4);
+}
+
+#[test]
+fn reject_extensions_before_protocol_version_4() {
+    let genesis = build_test_genesis(8, 8, 30).with_protocol_version(ProtocolVersion::V3);
+    let mut harness = Harness::from_genesis(genesis);
+    let deal = harness.draft_swap();
+    assert_eq!(
+        harness.submit_deal(&harness.sign_deal(&deal, &[1, 2])),
+        (0, InvalidOperation)
+    );
+    let consent = Extension::SetConsent(Consent::default());
+    assert_eq!(harness.submit_extension(1, consent), (0, InvalidOperation));
+}
