@@ -1,5 +1,5 @@
 // Runs one cold job for each line of the standard input: a new client transfers a receipt and
-// verifies a proof of the result.
+// verifies a block proof of the result.
 // Usage: npm run prepack --workspace javascript; node benchmarks/cold_jobs.mjs REGISTRY_FILE
 import { AsyncLocalStorage } from "node:async_hooks";
 import { readFile } from "node:fs/promises";
@@ -20,7 +20,7 @@ async function runJob({ id, account, seed, receipt, to }) {
   try {
     const client = new Client(registry);
     const after = await client.transferReceipt(new AccountKey(account, seed), receipt, to);
-    await client.fetchProof({ receipt, holder: to }, { after });
+    await client.checkBlockReceipt({ receipt, holder: to }, { after });
   } catch (cause) {
     error = String(cause);
   }

@@ -1,6 +1,6 @@
 """Runs one cold job for each line of the standard input.
 
-A new client transfers a receipt and verifies a proof of the result.
+A new client transfers a receipt and verifies a block proof of the result.
 Usage: PYTHONPATH=python/src python benchmarks/cold_jobs.py REGISTRY_FILE
 """
 
@@ -21,7 +21,7 @@ def run_job(job: dict[str, Any]) -> None:
         with Client(registry) as client:
             key = AccountKey(job["account"], bytes.fromhex(job["seed"]))
             after = client.transfer_receipt(key, job["receipt"], job["to"])
-            client.fetch_proof(job["receipt"], holder=job["to"], after=after)
+            client.check_block_receipt(job["receipt"], holder=job["to"], after=after)
     except Exception as cause:
         error = repr(cause)
     with output_lock:

@@ -43,6 +43,7 @@ def test_transfer_and_verify_pledge(
     proof_file.write_text(json.dumps(proof))
     key = devnet.read_registry()["group_public_key"]
     options = ["--group-key", key, "--receipt", receipt, "--holder", 42, "--pledgee", 7, "--json"]
+    options += ["--height", proof["block"]["record"]["height"]]
     assert run_json_command(devnet.binary, "verify", proof_file, *options)["valid"]
 
 

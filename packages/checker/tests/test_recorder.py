@@ -40,7 +40,8 @@ def test_record_devnet_with_failover(tmp_path: Path) -> None:
         )
     record = read_record(record_file)
     assumptions = Assumptions(stopped_operators=frozenset({OPERATOR_COUNT, OPERATOR_COUNT + 1}))
-    assert check_record(record, assumptions)["violations"] == {}
+    report = check_record(record, assumptions)
+    assert (report["violations"], set(report["block_proof_count"])) == ({}, {"min_height", "nonce"})
     assert check_record(record, Assumptions())["violations"]["operator_recovery"]["count"] == 2
     requests = Evidence(record, assumptions).requests.values()
     assert {request.write.receipt % 3 for request in requests} == {2}

@@ -2,6 +2,13 @@
 
 import { type Change, getFirstCursor } from "./changes.js";
 import { Batcher } from "./batcher.js";
+import {
+  type BlockOptions,
+  BlockReader,
+  type ProvedWrite,
+  type VerifiedBlockProof,
+  parseProofIds,
+} from "./block-reader.js";
 import { DeviceClock, describeOffset } from "./clock.js";
 import { type Codec, type JsonInput, U32, U64, checkFieldNames, defineHex } from "./codec.js";
 import { COMMITTEE_PATH, verifyCommitteeProof } from "./committee.js";
@@ -15,11 +22,13 @@ import {
   ignoreFailedRead,
 } from "./errors.js";
 import {
+  type BlockExpectation,
   type Expectation,
   type Freshness,
   type Integer,
   checkExpectation,
   getPeriod,
+  parseBlockExpectation,
   parseExpectation,
   selectFreshness,
 } from "./expectation.js";
@@ -51,7 +60,7 @@ import { formatJson } from "./json.js";
 import { OperatorPool } from "./operator-pool.js";
 import { MAX_PAGE_REQUESTS, MIN_PAGE_BYTES, PageSizer } from "./page-sizer.js";
 import { mapPages, splitIntoChunks } from "./pages.js";
-import { checkCollateral } from "./portfolio.js";
+import { checkBlockReceipt, checkCollateral } from "./portfolio.js";
 import { PriorVersionReader, VersionQuery } from "./prior-versions.js";
 import { type Registry, parseRegistry } from "./registry.js";
 import {
@@ -63,7 +72,7 @@ import {
   getExpiryMs,
   prepareRequest,
 } from "./requests.js";
-import { type PageResult, submitPage } from "./submission.js";
+import { type PageResult, type ProofRequest, submitPage } from "./submission.js";
 import type { Title } from "./title.js";
 import {
   type AccountTracker,
@@ -81,6 +90,7 @@ const REQUEST_LIFETIME_MS = 20_000;
 /** No pledge gives a receipt this version, so the ledger rejects a release that names it. */
 const UNPLEDGED_VERSION = 2 ** 32 - 1;
 
+type OperationBuilder = (receipt: VersionedReceipt) => Operation;
 type Answer = readonly [SignedRequest, PageResult];
 
 /** What `submitRequest` returns or throws. */
@@ -93,7 +103,7 @@ export interface ClientOptions extends VerifierOptions {
   readonly recordRequest?: (request: SignedRequest) => void | Promise<void>;
 }
 
-/** A client of one registry. A read is never older than the client's earlier reads and writes. */
+/** A client of one registry. A checkpoint is never older than the client's earlier reads and writes. */
 export class Client {
   readonly registry: Registry;
   readonly verifier: Verifier;
@@ -101,6 +111,7 @@ export class Client {
   readonly #clock: DeviceClock;
   readonly #reader: FreshReader;
   readonly #documents: DocumentReader;
+  readonly #blocks: BlockReader;
   readonly #priorVersions: PriorVersionReader;
   readonly #finder: RequestFinder;
   readonly #submissions: Batcher<SignedRequest, PageResult>;
@@ -130,6 +141,7 @@ export class Client {
     );
     this.#fetchVersion = createVersionReader(this.#pool);
     this.#documents = new DocumentReader(this.#pool, this.#reader, this.verifier);
+    this.#blocks = new BlockReader(this.#pool, this.#reader, this.verifier);
     this.#priorVersions = new PriorVersionReader(this.#pool);
     this.#finder = new RequestFinder(this.#pool, this.verifier);
     this.#recordRequest = options.recordRequest;
@@ -180,6 +192,51 @@ export class Client {
     const proof = await this.fetchBatchProof(receipts);
     checkCollateral(proof, pledgee);
     return proof;
+  }
+
+  /**
+   * Returns a verified block proof of up to 256 `receipts`; see `listHoldings`. By default it includes
+   * every request that was acknowledged before the call, whatever the device's clock says. A
+   * `VerifyError` with the code `unknown_receipt` is proved too.
+   */
+  fetchBlockProof(
+    receipts: readonly Integer[],
+    options: BlockOptions = {},
+  ): Promise<VerifiedBlockProof> {
+    return this.#blocks.fetchProof(receipts, options);
+  }
+
+  /** Like `fetchBlockProof`, for any number of `receipts`. The proofs may be of different blocks. */
+  fetchBlockProofs(
+    receipts: readonly Integer[],
+    options: BlockOptions = {},
+  ): Promise<VerifiedBlockProof[]> {
+    return this.#blocks.fetchProofs(receipts, options);
+  }
+
+  /** Like `fetchBlockProof`, and throws a `VerifyError` unless the proof establishes `expectation`. */
+  async checkBlockReceipt(
+    expectation: BlockExpectation,
+    options: BlockOptions = {},
+  ): Promise<VerifiedBlockProof> {
+    const verified = await this.fetchBlockProof(
+      [parseBlockExpectation(expectation).receipt],
+      options,
+    );
+    checkBlockReceipt(verified.proof, expectation);
+    return verified;
+  }
+
+  /** Like `checkCollateral`, with the proofs of `fetchBlockProofs`. */
+  async checkBlockCollateral(
+    receipts: readonly Integer[],
+    pledgee: number,
+    options: BlockOptions = {},
+  ): Promise<VerifiedBlockProof[]> {
+    U32.parseValue(pledgee, "pledgee");
+    const proofs = await this.fetchBlockProofs(receipts, options);
+    for (const { proof } of proofs) checkCollateral(proof, pledgee);
+    return proofs;
   }
 
   /**
@@ -359,17 +416,23 @@ export class Client {
    * Returns the verified acknowledgment that `request` committed. Throws `RejectedError` or
    * `RefusedError` if it can never apply, and `UnknownOutcomeError` if it may have.
    */
-  async submitRequest(request: SignedRequest): Promise<Acknowledgment> {
-    // A malformed request must not fail the others of its page.
-    defineHex().parseValue(request.encoding, "request.encoding");
-    await this.#recordRequest?.(request);
-    const answer = await this.#submissions.runItem(request).catch((error: unknown) => {
-      if (error instanceof UnavailableError) return error;
-      throw error;
-    });
-    const [result] = await this.#buildResults([[request, answer]]);
-    if (result instanceof Error) throw result;
-    return result as Acknowledgment;
+  submitRequest(request: SignedRequest): Promise<Acknowledgment> {
+    return this.#submitRequest(request);
+  }
+
+  /**
+   * Like `submitRequest`, with a block proof of up to 256 `receipts` that usually arrives in the same
+   * response. Throws `MissingProofError` if only the proof fails.
+   */
+  async submitWithProof(
+    request: SignedRequest,
+    receipts: readonly Integer[],
+  ): Promise<ProvedWrite> {
+    const proofRequest = { ids: parseProofIds(receipts) };
+    return this.#blocks.completeWrite(
+      await this.#submitRequest(request, proofRequest),
+      proofRequest,
+    );
   }
 
   /** Submits independent `requests`, which may execute in any order, and returns a result for each. */
@@ -416,33 +479,33 @@ export class Client {
    * A release or an enforcement is signed only for the version that the receipt had when the call
    * began. Any other operation takes one operator's version, and after a conflict that one.
    */
-  async writeReceipt(
+  writeReceipt(
     key: AccountSigner,
     receipt: Integer,
-    buildOperation: (receipt: VersionedReceipt) => Operation,
+    buildOperation: OperationBuilder,
   ): Promise<Acknowledgment> {
-    const query = new VersionQuery(U64.parseValue(receipt, "receipt"));
-    const submitOperation = async (operation: Operation) =>
-      this.submitRequest(await this.signOperations(key, [operation]));
-    const [id, statedVersion] = [query.receipt, await this.#fetchVersion(query.receipt)];
-    const operation = buildOperation({ id, version: statedVersion });
-    if ("release" in operation || "enforce" in operation) {
-      const version = (await this.#priorVersions.fetchPriorVersion(query)) ?? UNPLEDGED_VERSION;
-      return submitOperation(
-        version === statedVersion ? operation : buildOperation({ id, version }),
-      );
-    }
-    try {
-      return await submitOperation(operation);
-    } catch (error) {
-      if (!(error instanceof RejectedError)) throw error;
-      if (error.acknowledgment.result.outcome !== "version_conflict") throw error;
-      const version = await this.#priorVersions.fetchPriorVersion(query).catch(ignoreFailedRead);
-      if (version === undefined) throw error;
-      const corrected = buildOperation({ id, version });
-      if (formatJson(corrected) === formatJson(operation)) throw error;
-      return submitOperation(corrected);
-    }
+    return this.#writeReceipt(key, receipt, buildOperation, (request) =>
+      this.submitRequest(request),
+    );
+  }
+
+  /** Like `writeReceipt`, with a block proof of `receipt`; see `submitWithProof`. */
+  writeWithProof(
+    key: AccountSigner,
+    receipt: Integer,
+    buildOperation: OperationBuilder,
+  ): Promise<ProvedWrite> {
+    return this.#writeReceipt(key, receipt, buildOperation, (request) =>
+      this.submitWithProof(request, [receipt]),
+    );
+  }
+
+  transferWithProof(key: AccountSigner, id: Integer, to: number): Promise<ProvedWrite> {
+    return this.writeWithProof(key, id, (receipt) => ({ transfer: { receipt, to } }));
+  }
+
+  pledgeWithProof(key: AccountSigner, id: Integer, to: number): Promise<ProvedWrite> {
+    return this.writeWithProof(key, id, (receipt) => ({ pledge: { receipt, to } }));
   }
 
   transferReceipt(key: AccountSigner, id: Integer, to: number): Promise<Acknowledgment> {
@@ -466,6 +529,62 @@ export class Client {
       return this.writeReceipt(key, id, (receipt) => ({ release: { receipt } }));
     const receipt = { id: U64.parseValue(id, "receipt"), version };
     return this.submitRequest(await this.signOperations(key, [{ release: { receipt } }]));
+  }
+
+  async #writeReceipt<T>(
+    key: AccountSigner,
+    receipt: Integer,
+    buildOperation: OperationBuilder,
+    submitRequest: (request: SignedRequest) => Promise<T>,
+  ): Promise<T> {
+    const query = new VersionQuery(U64.parseValue(receipt, "receipt"));
+    const submitOperation = async (operation: Operation) =>
+      submitRequest(await this.signOperations(key, [operation]));
+    const [id, statedVersion] = [query.receipt, await this.#fetchVersion(query.receipt)];
+    const operation = buildOperation({ id, version: statedVersion });
+    if ("release" in operation || "enforce" in operation) {
+      const version = (await this.#priorVersions.fetchPriorVersion(query)) ?? UNPLEDGED_VERSION;
+      return submitOperation(
+        version === statedVersion ? operation : buildOperation({ id, version }),
+      );
+    }
+    try {
+      return await submitOperation(operation);
+    } catch (error) {
+      if (!(error instanceof RejectedError)) throw error;
+      if (error.acknowledgment.result.outcome !== "version_conflict") throw error;
+      const version = await this.#priorVersions.fetchPriorVersion(query).catch(ignoreFailedRead);
+      if (version === undefined) throw error;
+      const corrected = buildOperation({ id, version });
+      if (formatJson(corrected) === formatJson(operation)) throw error;
+      return submitOperation(corrected);
+    }
+  }
+
+  async #submitRequest(
+    request: SignedRequest,
+    proofRequest?: ProofRequest,
+  ): Promise<Acknowledgment> {
+    // A malformed request must not fail the others of its page.
+    defineHex().parseValue(request.encoding, "request.encoding");
+    await this.#recordRequest?.(request);
+    const submission = proofRequest
+      ? submitPage(
+          this.#pool,
+          this.verifier,
+          this.#bulkSizer,
+          [request],
+          undefined,
+          proofRequest,
+        ).then(([answer]) => answer as PageResult)
+      : this.#submissions.runItem(request);
+    const answer = await submission.catch((error: unknown) => {
+      if (error instanceof UnavailableError) return error;
+      throw error;
+    });
+    const [result] = await this.#buildResults([[request, answer]]);
+    if (result instanceof Error) throw result;
+    return result as Acknowledgment;
   }
 
   /** Moves `tracker` to its advanced copy once `buildResult` has succeeded. */

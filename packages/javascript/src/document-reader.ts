@@ -9,6 +9,7 @@ import {
   type BatchProof,
   COUNTS_PROOF,
   type CountsProof,
+  MAX_PROOF_RECEIPTS,
   type PortfolioProof,
   type ProofPage,
   REQUEST_PROOF,
@@ -22,7 +23,6 @@ import { checkAscending, checkCounts, checkPortfolio, sortIds } from "./portfoli
 import { type Title, checkTitle, checkTitlePage, type TitleEntry, rebaseEntries } from "./title.js";
 import type { Verifier } from "./verifier.js";
 
-const MAX_PAGE_RECEIPTS = 256;
 const MIRROR_GRACE_MS = 4_000;
 /** With the grace, a third of the 64 s for which operators keep the state of a period. */
 const MIRROR_SCHEDULE_MS = 16_000;
@@ -105,8 +105,8 @@ export class DocumentReader {
 
   async fetchBatchProof(receipts: readonly Integer[], options: ReadOptions): Promise<BatchProof> {
     const ids = sortIds(receipts);
-    const first = await this.#fetchBatchPage(ids.slice(0, MAX_PAGE_RECEIPTS), options);
-    const others = await this.#fetchPages(ids.slice(MAX_PAGE_RECEIPTS), first.checkpoint.period);
+    const first = await this.#fetchBatchPage(ids.slice(0, MAX_PROOF_RECEIPTS), options);
+    const others = await this.#fetchPages(ids.slice(MAX_PROOF_RECEIPTS), first.checkpoint.period);
     return { ...first, pages: [...first.pages, ...others] };
   }
 
@@ -176,7 +176,7 @@ export class DocumentReader {
       receivedCount += chunk.length;
       return [...pages];
     };
-    return mapPages(splitIntoChunks(ids, MAX_PAGE_RECEIPTS), fetchChunk, 1);
+    return mapPages(splitIntoChunks(ids, MAX_PROOF_RECEIPTS), fetchChunk, 1);
   }
 
   #fetchBatchPage(

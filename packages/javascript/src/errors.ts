@@ -97,6 +97,19 @@ export class UnknownOutcomeError extends Error {
   }
 }
 
+/** The request committed, but no block proof of it arrived. */
+export class MissingProofError extends Error {
+  override readonly name = "MissingProofError";
+
+  constructor(
+    readonly acknowledgment: Acknowledgment,
+    cause: unknown,
+  ) {
+    const id = acknowledgment.result.request_id;
+    super(`request ${id} committed, but has no block proof: ${String(cause)}`, { cause });
+  }
+}
+
 /** Throws a `VerifyError` with `code` unless `actual` equals `expected`. */
 export function checkEqual<T>(code: VerifyErrorCode, field: string, expected: T, actual: T): void {
   if (expected !== actual) {

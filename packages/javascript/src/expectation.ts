@@ -28,6 +28,9 @@ export interface Expectation extends Freshness {
   readonly pledgee?: number;
 }
 
+/** Naming `pledgee` also requires a site that is not suspended. */
+export type BlockExpectation = Omit<Expectation, "period">;
+
 export function getPeriod(timestampMs: Integer): bigint {
   return BigInt(timestampMs) / BigInt(PERIOD_MS);
 }
@@ -47,6 +50,12 @@ export function parseExpectation(expectation: Expectation) {
     holder: parseAccount("holder"),
     pledgee: parseAccount("pledgee"),
   };
+}
+
+export function parseBlockExpectation(expectation: BlockExpectation) {
+  const unchecked: unknown = expectation;
+  checkFieldNames(unchecked, ["receipt", "holder", "pledgee"], "expectation");
+  return parseExpectation(expectation);
 }
 
 export function selectFreshness({ period }: Freshness): Freshness {

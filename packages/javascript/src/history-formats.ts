@@ -33,6 +33,8 @@ import {
 import { REQUEST_BODY } from "./requests.js";
 
 export const ACCOUNTS_PER_COUNTS_LEAF = 6;
+/** Most receipts that one call proves. */
+export const MAX_PROOF_RECEIPTS = 256;
 
 /** Defines a list of exactly `length` elements, which has no length prefix. */
 function defineArray<T>(codec: Codec<T>, length: number): Codec<readonly T[]> {

@@ -6,6 +6,7 @@ export {
   type KnownBlock,
   MAX_BLOCK_AGE_MS,
 } from "./block-proof.js";
+export type { BlockOptions, ProvedWrite, VerifiedBlockProof } from "./block-reader.js";
 export { type Change, listChanges } from "./changes.js";
 export { Client, type ClientOptions, type SubmitResult } from "./client.js";
 export type { JsonInput } from "./codec.js";
@@ -17,6 +18,7 @@ export {
 } from "./conventions.js";
 export type { ReadOptions } from "./document-reader.js";
 export {
+  MissingProofError,
   RefusedError,
   RejectedError,
   UnavailableError,
@@ -25,6 +27,7 @@ export {
   type VerifyErrorCode,
 } from "./errors.js";
 export {
+  type BlockExpectation,
   type Expectation,
   type Freshness,
   type Integer,

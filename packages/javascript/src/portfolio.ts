@@ -2,7 +2,7 @@
 
 import { type Codec, U32, U64, type ValueOf, defineList, throwMalformed } from "./codec.js";
 import { VerifyError, checkEqual } from "./errors.js";
-import { type Integer, checkAccounts } from "./expectation.js";
+import { type BlockExpectation, type Integer, checkAccounts } from "./expectation.js";
 import { RECEIPT, type Receipt, SITE, TERMS, type Terms } from "./formats.js";
 import {
   ACCOUNTS_PER_COUNTS_LEAF,
@@ -89,6 +89,12 @@ export function checkCollateral(proof: PagedProof, pledgee: number): void {
     const error = findCollateralError(holding, pledgee);
     if (error) throw error;
   }
+}
+
+/** Checks the accounts of `expectation` against the one receipt of `proof`, with its site. */
+export function checkBlockReceipt(proof: PagedProof, { holder, pledgee }: BlockExpectation): void {
+  for (const receipt of listReceipts(proof)) checkAccounts(receipt, { holder });
+  if (pledgee !== undefined) checkCollateral(proof, pledgee);
 }
 
 /** Returns the holdings of a verified `portfolio` that are collateral for its account. */

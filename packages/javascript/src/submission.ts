@@ -23,6 +23,12 @@ const REFUSAL_CODES = ["malformed_request", "invalid_signature", "invalid_expiry
 
 export type PageResult = Acknowledgment | RefusedError | UnavailableError;
 
+/** Receipts to prove with the acknowledgments of a page, and the last, unverified proof. */
+export interface ProofRequest {
+  readonly ids: readonly bigint[];
+  proof?: unknown;
+}
+
 function createPageVerifier(verifier: Verifier) {
   let last: Acknowledgment | undefined;
   return (document: Record<string, unknown>, requestId: string) =>
@@ -94,6 +100,7 @@ export async function submitPage(
   sizer: PageSizer,
   requests: readonly SignedRequest[],
   deadlineMs = pool.computeDeadlineMs(),
+  proofRequest?: ProofRequest,
 ): Promise<PageResult[]> {
   const results = refuseOversizedRequests(requests);
   const sentRequests = new Map<string, SignedRequest[]>();
@@ -103,11 +110,15 @@ export async function submitPage(
     const open = requests.filter((request) => !results.has(request));
     sentRequests.set(apiUrl, open);
     meter.recordCall(apiUrl, open);
-    return { requests: open.map(({ encoding }) => encoding) };
+    return {
+      requests: open.map(({ encoding }) => encoding),
+      receipts: proofRequest?.ids.map(Number),
+    };
   };
   const acceptResponse = (response: unknown, call: Call) => {
     const statuses = getField(response, "results");
     if (!Array.isArray(statuses)) throw new Error("expected a list of results");
+    if (proofRequest) proofRequest.proof = getField(response, "proof");
     const reasons = (sentRequests.get(call.apiUrl) ?? []).flatMap((request, index) =>
       results.has(request) ? [] : (acceptStatus(request, statuses[index], call) ?? []),
     );
@@ -119,9 +130,10 @@ export async function submitPage(
   try {
     if (requests.some((request) => !results.has(request)))
       await pool.runExchange({
-        path: `/v1/requests/batch?wait_ms=${WRITE_WAIT_MS}`,
+        path: `/v1/requests/${proofRequest ? "block-proof" : "batch"}?wait_ms=${WRITE_WAIT_MS}`,
         traffic: "write",
-        parseBody: parseBulkJson,
+        // A proof may have integers from 2^53.
+        parseBody: proofRequest ? undefined : parseBulkJson,
         // A hedge during the upload would only share the uplink with it.
         readyInMs: sizer.estimateExcessUploadMs(countBytes(requests)),
         bodyBytes: 2 * countBytes(requests),

@@ -13,12 +13,14 @@ import {
 import { type Codec, type JsonInput, U32, parseInput } from "./codec.js";
 import { VerifyError, checkEqual } from "./errors.js";
 import {
+  type BlockExpectation,
   type Expectation,
   type Freshness,
   type Integer,
   checkAccounts,
   checkExpectation,
   checkPeriod,
+  parseBlockExpectation,
   parseExpectation,
 } from "./expectation.js";
 import {
@@ -53,6 +55,7 @@ import {
 } from "./history-formats.js";
 import { MAX_LARGE_DOCUMENT_BYTES } from "./json.js";
 import {
+  checkBlockReceipt,
   checkCollateral,
   checkPages,
   checkPortfolio,
@@ -236,6 +239,18 @@ export class Verifier {
     if (existing.length === ids.length) return proof;
     const message = `receipt ${ids[existing.length]} does not exist in the proved state`;
     throw new VerifyError("unknown_receipt", message);
+  }
+
+  /** Verifies that a block proof of one receipt establishes `expectation`. */
+  verifyBlockReceipt(
+    input: JsonInput,
+    expectation: BlockExpectation,
+    freshness: BlockFreshness,
+  ): BlockProof {
+    const { receipt } = parseBlockExpectation(expectation);
+    const proof = this.verifyBlockProof(input, [receipt], freshness);
+    checkBlockReceipt(proof, expectation);
+    return proof;
   }
 
   /** Like `verifyCollateral`, for a block proof. */

@@ -18,8 +18,12 @@ const { state: STATE } = (
 ).governance;
 export const PERIOD = 900_000_000;
 
-function hashParts(...parts: (string | Uint8Array)[]): Buffer {
+export function hashParts(...parts: (string | Uint8Array)[]): Buffer {
   return parts.reduce((hash, part) => hash.update(part), createHash("sha256")).digest();
+}
+
+export function signMessage(dst: string, message: Uint8Array): string {
+  return bls12_381.shortSignatures.hash(message, dst).multiply(GROUP_SECRET).toHex(true);
 }
 
 const identityKeys: AccountKey[] = [];
@@ -58,10 +62,7 @@ export function buildCommitteeProof(members: [number, string][], period = PERIOD
   );
   const periodBytes = Buffer.from(period.toString(16).padStart(16, "0"), "hex");
   const message = Buffer.concat([Buffer.from("vidalia/checkpoint/v1"), periodBytes, root]);
-  const signature = bls12_381.shortSignatures
-    .hash(message, CHECKPOINT_DST)
-    .multiply(GROUP_SECRET)
-    .toHex(true);
+  const signature = signMessage(CHECKPOINT_DST, message);
   const checkpoint = { period, root: root.toString("hex"), signature };
   const governance = {
     format_version: 1,

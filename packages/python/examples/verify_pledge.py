@@ -1,4 +1,7 @@
-"""A lender's check. Usage: python verify_pledge.py REGISTRY_FILE RECEIPT PLEDGEE"""
+"""A lender's check, which is right whatever the device's clock says. It prints the block proof.
+
+Usage: python verify_pledge.py REGISTRY_FILE RECEIPT PLEDGEE
+"""
 
 import sys
 from pathlib import Path
@@ -7,5 +10,5 @@ from vidalia import Client, format_json, parse_account_id
 
 registry_file, receipt, pledgee = sys.argv[1:]
 with Client(Path(registry_file).read_bytes()) as client:
-    proof = client.check_collateral([int(receipt)], parse_account_id(pledgee))
-print(format_json(proof))
+    [verified] = client.check_block_collateral([int(receipt)], parse_account_id(pledgee))
+print(format_json(verified.proof))

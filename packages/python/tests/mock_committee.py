@@ -23,6 +23,11 @@ def _create_identity_key(member: int) -> SigningKey:
     return SigningKey(bytes([member]) * 32)
 
 
+def sign_message(dst: bytes, message: bytes) -> str:
+    point = G1Point.hash_to_curve(message, dst) * Scalar(_GROUP_SECRET)
+    return bytes(point.to_compressed_bytes()).hex()
+
+
 def build_committee_proof(api_urls: Mapping[int, str], period: int = PERIOD) -> str:
     """`api_urls` has the URL of each member by its id."""
     leaf = bytes(13) + len(api_urls).to_bytes(4, "little")
@@ -34,8 +39,7 @@ def build_committee_proof(api_urls: Mapping[int, str], period: int = PERIOD) -> 
     state = _STATE | {"system": {"size": 3, "root": system_root.hexdigest()}}
     root = sha256(b"vidalia/state/v1" + encode_struct(parse_struct(StateSummary, state, "state")))
     message = b"vidalia/checkpoint/v1" + period.to_bytes(8, "big") + root.digest()
-    point = G1Point.hash_to_curve(message, _CHECKPOINT_DST) * Scalar(_GROUP_SECRET)
-    signature = bytes(point.to_compressed_bytes()).hex()
+    signature = sign_message(_CHECKPOINT_DST, message)
     governance = {
         "format_version": 1,
         "checkpoint": {"period": period, "root": root.hexdigest(), "signature": signature},

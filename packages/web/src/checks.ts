@@ -1,24 +1,30 @@
 /** Verifies a proof file, or else fetches a proof, and returns what to show. */
 
 import {
+  type BatchProof,
+  type BlockProof,
   type Client,
   type Expectation,
+  type Holding,
   MAX_CHECKPOINT_AGE_MS,
   MAX_CLOCK_SKEW_MS,
   MAX_LARGE_DOCUMENT_BYTES,
   type ReceiptProof,
   VerifyError,
   formatJson,
+  getPeriod,
   listHoldings,
   parseJson,
 } from "vidalia-client";
 
-import type { ProvedReceipt, ProvedSite } from "./descriptions.js";
-import { getCurrentAgeMs, recordLivePeriod, updateTimeFloor } from "./time.js";
+import type { ProvedSite } from "./descriptions.js";
+import { getCurrentAgeMs, recordLivePeriod, startStopwatch, updateTimeFloor } from "./time.js";
 import { type Question, describeUnverifiedAge } from "./verdict.js";
 import {
   type View,
+  buildBlockView,
   buildPortfolioView,
+  buildReceiptDownload,
   buildReceiptView,
   buildRequestView,
   buildTitleView,
@@ -37,6 +43,8 @@ export type Query = Question &
     | { readonly subject: "request"; readonly requestId: string }
   );
 
+type ReceiptQuery = Query & { subject: "receipt" };
+
 /** The unverified fields that tell the kind of a file, and the period at which to verify it. */
 interface Outline {
   readonly checkpoint?: { readonly period?: number };
@@ -46,7 +54,7 @@ interface Outline {
     readonly receipts?: readonly ({ readonly id: number } | null)[];
   } | null)[];
   readonly leaf?: { readonly warehouse?: unknown };
-  readonly block?: unknown;
+  readonly block?: { readonly record?: { readonly height?: number } };
   readonly root?: unknown;
   readonly anchor?: unknown;
   readonly request?: { readonly result?: { readonly request_id?: string } };
@@ -60,17 +68,43 @@ export interface ProofFile {
   readonly unsupportedKind?: string;
 }
 
-/** `import` and `transfer-file` write a list of request proofs. */
+/** `import` and `transfer-file` write a list of request proofs, and `collateral` one of block proofs. */
 function listEntries(outline: Outline): (Outline | null)[] {
   return [outline].flat();
 }
 
-/** Returns the proof of `requestId` in a list, or else a proof for the verifier to judge. */
-function selectRequestText({ text, outline }: ProofFile, requestId: string): string {
+/** Returns the file's proof, or that of its list that matches, or else one for the verifier to judge. */
+function selectEntry(
+  { text, outline }: ProofFile,
+  isMatch: (entry: Outline) => boolean,
+): [text: string, outline: Outline | null | undefined] {
+  if (!Array.isArray(outline)) return [text, outline];
+  const entries = listEntries(outline);
+  const index = Math.max(
+    entries.findIndex((entry) => entry && isMatch(entry)),
+    0,
+  );
   // `outline` has lost any repeated field, and has rounded large integers.
-  const entries = listEntries(parseJson(text, MAX_LARGE_DOCUMENT_BYTES) as Outline);
-  const match = entries.find((entry) => entry?.request?.result?.request_id === requestId);
-  return Array.isArray(outline) ? formatJson(match ?? entries[0]) : text;
+  const exactEntries = parseJson(text, MAX_LARGE_DOCUMENT_BYTES) as unknown[];
+  return [formatJson(exactEntries[index]), entries[index]];
+}
+
+/** The verifier reports a malformed entry. */
+function listIds(outline: Outline | null | undefined): number[] {
+  const pages: NonNullable<Outline["pages"]> = Array.isArray(outline?.pages) ? outline.pages : [];
+  return pages.flatMap((page) => page?.receipts ?? []).flatMap((entry) => entry?.id ?? []);
+}
+
+function isBlockFile({ outline }: ProofFile): boolean {
+  const [entry] = listEntries(outline);
+  return entry?.block !== undefined && entry.pages !== undefined;
+}
+
+/** Whether `query` takes a proof by nonce, which needs no clock. */
+export function isBlockQuery(query: Query): boolean {
+  return (
+    query.subject === "receipt" && !query.needsHistory && query.expectation.period === undefined
+  );
 }
 
 function findUnsupportedKind(outline: Outline): string | undefined {
@@ -78,7 +112,7 @@ function findUnsupportedKind(outline: Outline): string | undefined {
   if (entry?.leaf?.warehouse !== undefined)
     return Array.isArray(outline) ? "a list of site proofs" : "a site proof";
   if (entry?.leaf) return "an account proof";
-  if (entry?.block) return "an acknowledgment";
+  if (entry?.block && !entry.pages) return "an acknowledgment";
   return entry?.root ? "a checkpoint" : undefined;
 }
 
@@ -138,11 +172,45 @@ function recordIfLive(
   if (!file && requiredPeriod === undefined) recordLivePeriod(checkpoint.period);
 }
 
-async function checkReceipt(
-  client: Client,
-  query: Query & { subject: "receipt" },
-  file?: ProofFile,
-): Promise<View> {
+/** Returns the expected receipt of the verified `proof`, unless it has another holder. */
+function findHolding(proof: BatchProof | BlockProof, { receipt, holder }: Expectation): Holding {
+  const holding = listHoldings(proof).find((item) => item.receipt.id === receipt) as Holding;
+  const actual = holding.receipt.holder;
+  if ((holder ?? actual) === actual) return holding;
+  throw new VerifyError("wrong_holder", `expected holder ${holder}, got ${actual}`);
+}
+
+/** A saved block proof says only when it held, however recent that is. */
+function checkBlockFile({ verifier }: Client, query: ReceiptQuery, file: ProofFile): View {
+  const { receipt, period } = query.expectation;
+  if (query.atMs !== undefined) throw new VerifyError("time_not_covered", "expected a title proof");
+  if (period !== undefined) throw new VerifyError("wrong_period", "a block proof has no period");
+  const [text, outline] = selectEntry(file, (entry) => listIds(entry).includes(Number(receipt)));
+  const height = outline?.block?.record?.height ?? 0;
+  const proof = verifier.verifyBlockProof(text, [...listIds(outline), receipt], { height });
+  return buildBlockView(proof, findHolding(proof, query.expectation), query);
+}
+
+async function checkLiveReceipt(client: Client, query: ReceiptQuery): Promise<View> {
+  const [{ receipt }, getAgeMs] = [query.expectation, startStopwatch()];
+  const { proof } = await client.fetchBlockProof([receipt]);
+  const holding = findHolding(proof, query.expectation);
+  const freshness = { period: getPeriod(proof.block.record.timestamp_ms) };
+  const title =
+    holding.receipt.status === "split" &&
+    (await waitForDetail(client.fetchTitle(receipt, freshness)));
+  if (title) return buildTitleView(title, { site: holding.site }, query);
+  // Every verifier reads a checkpoint proof, so that is saved if it shows the same.
+  const fetchDownload = async () => {
+    const batch = await waitForDetail(client.fetchBatchProof([receipt], freshness));
+    const describe = ({ receipt, site }: Holding) => formatJson([receipt, site.limits]);
+    const isSame = batch && listHoldings(batch).map(describe).join() === describe(holding);
+    return isSame ? buildReceiptDownload(batch, BigInt(receipt)) : undefined;
+  };
+  return { ...buildBlockView(proof, holding, query, getAgeMs), fetchDownload };
+}
+
+async function checkReceipt(client: Client, query: ReceiptQuery, file?: ProofFile): Promise<View> {
   const { verifier } = client;
   const { receipt } = query.expectation;
   const period = selectPeriod(query.expectation.period, file);
@@ -161,25 +229,14 @@ async function checkReceipt(
   }
   if (query.atMs !== undefined) throw new VerifyError("time_not_covered", "expected a title proof");
   if (file && Array.isArray(file.outline.pages)) {
-    const pages: NonNullable<Outline["pages"]> = file.outline.pages;
-    // The verifier reports a malformed entry.
-    const ids = pages.flatMap((page) => page?.receipts ?? []).flatMap((entry) => entry?.id ?? []);
-    const proof = verifier.verifyBatchProof(file.text, [...ids, receipt], { period });
-    const holding = listHoldings(proof).find(
-      (holding) => holding.receipt.id === receipt,
-    ) as ProvedReceipt;
-    if ((expectation.holder ?? holding.receipt.holder) !== holding.receipt.holder) {
-      throw new VerifyError(
-        "wrong_holder",
-        `expected holder ${expectation.holder}, got ${holding.receipt.holder}`,
-      );
-    }
-    return buildReceiptView(proof, holding, query);
+    const proof = verifier.verifyBatchProof(file.text, [...listIds(file.outline), receipt], {
+      period,
+    });
+    return buildReceiptView(proof, findHolding(proof, expectation), query);
   }
   const proof = file
     ? verifier.verifyReceiptProof(file.text, expectation)
     : await client.fetchProof(expectation);
-  recordIfLive(proof, period, file);
   const provedPeriod = { period: proof.checkpoint.period };
   const [site, title] = await Promise.all([
     tryFetchSite(client, proof),
@@ -188,10 +245,11 @@ async function checkReceipt(
       : undefined,
   ]);
   if (title) return buildTitleView(title, site, query);
-  return {
-    ...buildReceiptView(proof, { ...proof, ...site }, query),
-    fetchCompleteProof: () => waitForDetail(client.fetchBatchProof([receipt], provedPeriod)),
+  const fetchDownload = async () => {
+    const batch = await waitForDetail(client.fetchBatchProof([receipt], provedPeriod));
+    return batch && buildReceiptDownload(batch, BigInt(receipt));
   };
+  return { ...buildReceiptView(proof, { ...proof, ...site }, query), fetchDownload };
 }
 
 async function checkSubject(client: Client, query: Query, file?: ProofFile): Promise<View> {
@@ -200,7 +258,7 @@ async function checkSubject(client: Client, query: Query, file?: ProofFile): Pro
     return buildRequestView(
       file
         ? client.verifier.verifyRequestProof(
-            selectRequestText(file, query.requestId),
+            selectEntry(file, (entry) => entry.request?.result?.request_id === query.requestId)[0],
             query.requestId,
           )
         : await client.fetchRequestProof(query.requestId),
@@ -215,6 +273,10 @@ async function checkSubject(client: Client, query: Query, file?: ProofFile): Pro
 }
 
 export async function checkProof(client: Client, query: Query, file?: ProofFile): Promise<View> {
+  if (query.subject === "receipt" && file && isBlockFile(file))
+    return checkBlockFile(client, query, file);
+  if (query.subject === "receipt" && !file && isBlockQuery(query))
+    return checkLiveReceipt(client, query);
   // The verdict of a request does not depend on its age.
   const measurement = query.subject === "request" ? undefined : updateTimeFloor(client);
   const view = await checkSubject(client, query, file);

@@ -48,6 +48,7 @@ const FAILURE_MESSAGES: Partial<Record<VerifyErrorCode, string>> = {
   format_version: "The proof has a format version that this page does not know.",
   invalid_signature: "The proof was not signed by this registry.",
   wrong_receipt: "The proof is for another receipt.",
+  unknown_receipt: "The registry had no receipt with this id at the time of the proof.",
   wrong_holder: "The receipt has another holder.",
   retired_receipt: "The receipt was cancelled or split, and is no claim to grain.",
   wrong_request: "The proof is for another request, or was altered.",

@@ -51,8 +51,14 @@ function findSignedPeriod(
   return { foreignCount };
 }
 
-/** Returns `undefined` if the registry and this device appear to work. */
-export async function diagnoseOutage(client: Client): Promise<Verdict | undefined> {
+/**
+ * Returns `undefined` if the registry and this device appear to work. A read that `usesNonce` needs
+ * no clock and only one operator.
+ */
+export async function diagnoseOutage(
+  client: Client,
+  usesNonce: boolean,
+): Promise<Verdict | undefined> {
   const { operators } = client.registry;
   const probes = (await Promise.all(operators.map(({ api_url }) => probeOperator(api_url)))).flat();
   const report = (title: string, message: string): Verdict => ({
@@ -77,7 +83,7 @@ export async function diagnoseOutage(client: Client): Promise<Verdict | undefine
   const leadMs =
     probes.map((probe) => probe.leadMs).sort((left, right) => left - right)[probes.length >> 1] ??
     0;
-  if (leadMs > MAX_CLOCK_LEAD_MS) {
+  if (!usesNonce && leadMs > MAX_CLOCK_LEAD_MS) {
     return report(
       `This device’s clock is ${formatAge(leadMs)} fast`,
       "Set the date and time correctly, and check again.",
@@ -91,7 +97,7 @@ export async function diagnoseOutage(client: Client): Promise<Verdict | undefine
       `${lastSignature}Your connection works. Check again later, and do not rely on an older proof.`,
     );
   }
-  if (3 * probes.length < operators.length) {
+  if (!usesNonce && 3 * probes.length < operators.length) {
     return report(
       "This device reaches too few operators",
       "A current proof needs more than a third of them. Check the network connection and its firewall.",

@@ -7,7 +7,7 @@ import {
   parseAccountId,
 } from "vidalia-client";
 
-import { type ProofFile, type Query, checkProof, parseProofFile } from "./checks.js";
+import { type ProofFile, type Query, checkProof, isBlockQuery, parseProofFile } from "./checks.js";
 import { describeFailure } from "./descriptions.js";
 import { diagnoseOutage } from "./diagnosis.js";
 import { getElement, getInput, readFile, setText, watchFileInput } from "./dom.js";
@@ -206,16 +206,17 @@ export class VerificationForm {
       showVerdict({ tone: "warning", title: "Check the form", message: (error as Error).message });
       return;
     }
+    const usesNonce = isBlockQuery(query);
     showVerdict({
       tone: "pending",
       title: "Verifying…",
-      message: this.#file ? "" : "Waiting for the next checkpoint.",
+      message: this.#file ? "" : `Waiting for the next ${usesNonce ? "block" : "checkpoint"}.`,
     });
     let hasVerdict = false;
     const isPending = () => !hasVerdict && revision === this.#revision;
     // The read goes on after a diagnosis, and its result replaces it.
     const showDiagnosis = async () => {
-      const verdict = this.#file ? undefined : await diagnoseOutage(this.client);
+      const verdict = this.#file ? undefined : await diagnoseOutage(this.client, usesNonce);
       if (verdict && isPending()) showVerdict(verdict);
       return verdict;
     };

@@ -2,9 +2,9 @@
 
 import { MAX_CHECKPOINT_AGE_MS, formatJson } from "vidalia-client";
 
-import { type Row, type Verdict, formatAge, formatTime, getPeriodEnd } from "./descriptions.js";
-import { createElement, getElement, getInput, setText } from "./dom.js";
-import { getCurrentAgeMs, getCurrentTimeMs } from "./time.js";
+import { type Row, type Verdict, formatAge, formatTime } from "./descriptions.js";
+import { createElement, getElement, setText } from "./dom.js";
+import { getCurrentTimeMs } from "./time.js";
 import type { View } from "./views.js";
 
 /** A longer table takes a phone many seconds to lay out. */
@@ -65,52 +65,38 @@ function renderTable([header = [], ...rows]: string[][]): void {
   );
 }
 
-async function saveProof({ proof, fileName, fetchCompleteProof }: View): Promise<void> {
-  const completeProof = fetchCompleteProof ? await fetchCompleteProof() : proof;
+async function saveProof({ download, fetchDownload }: View): Promise<void> {
+  const { proof, fileName, note } = (await fetchDownload?.()) ?? download;
   const link = document.createElement("a");
   URL.revokeObjectURL(downloadUrl);
-  const content = new Blob([formatJson(completeProof ?? proof)], { type: "application/json" });
+  const content = new Blob([formatJson(proof)], { type: "application/json" });
   link.href = downloadUrl = URL.createObjectURL(content);
   link.download = `${fileName}.json`;
   link.click();
-  setText(
-    "download-note",
-    completeProof
-      ? ""
-      : `${link.download} does not prove the warehouse’s standing. For that, save a current check without the history.`,
-  );
+  setText("download-note", note ? `${link.download} ${note}` : "");
 }
 
 /** Shows a verified proof, and withdraws the verdict when the proof stops being current. */
 export function showView(view: View, groupKey: string): void {
-  const { period } = view;
+  const { time, row, getAgeMs, isPast } = view.proofTime ?? {};
   const age = createElement("dd");
   const updateAge = () => {
-    const ageMs = period === undefined ? 0 : getCurrentAgeMs(period);
+    const ageMs = getAgeMs?.() ?? 0;
     age.textContent = formatAge(ageMs);
     renderVerdict(view.describeVerdict(ageMs));
-    getElement("check-now").hidden =
-      period === undefined || (!getInput("period").value && ageMs <= MAX_CHECKPOINT_AGE_MS);
+    getElement("check-now").hidden = !isPast && ageMs <= MAX_CHECKPOINT_AGE_MS;
   };
   clearInterval(ageTimer);
   ageTimer = window.setInterval(updateAge, AGE_INTERVAL_MS);
   updateAge();
-  const periodRows =
-    period === undefined
-      ? []
-      : [
-          ...createRows([
-            ["As of", formatTime(getPeriodEnd(period))],
-            ["Period", String(period)],
-          ]),
-          createElement("dt", "Age"),
-          age,
-        ];
+  // The age of a live block proof does not rest on the device's clock.
+  const nowMs = time && getAgeMs ? time.getTime() + getAgeMs() : getCurrentTimeMs();
   getElement("facts").replaceChildren(
     ...createRows(view.facts),
-    ...periodRows,
+    ...createRows(time && row ? [["As of", formatTime(time)], row] : []),
+    ...(getAgeMs ? [createElement("dt", "Age"), age] : []),
     ...createRows([
-      ["Verified at", formatTime(new Date(getCurrentTimeMs()))],
+      ["Verified at", formatTime(new Date(nowMs))],
       ["Group key", groupKey],
     ]),
   );

@@ -45,3 +45,14 @@ export function getCurrentTimeMs(): number {
 export function getCurrentAgeMs(period: bigint): number {
   return getAgeMs(period, getCurrentTimeMs());
 }
+
+/**
+ * Returns a function of the time since this call. The monotonic clock may stop while the device
+ * sleeps, and the other may be set back, so the larger time counts.
+ */
+export function startStopwatch(): () => number {
+  const [wallMs, monotonicMs] = [Date.now(), performance.now()];
+  let elapsedMs = 0;
+  return () =>
+    (elapsedMs = Math.max(elapsedMs, Date.now() - wallMs, performance.now() - monotonicMs));
+}

@@ -10,7 +10,6 @@ import {
   formatIssuedQuantity,
   formatStanding,
   formatTime,
-  getPeriodEnd,
   getReceiptNumber,
 } from "./descriptions.js";
 
@@ -21,7 +20,7 @@ export interface Question {
   readonly receiptNumber?: string;
   /** Whether the proof was required to show a certain holder. */
   readonly hasHolder?: boolean;
-  /** Whether the proof is of a past period, and so no statement about now. */
+  /** Whether the proof is of a past period or a saved block proof, and so no statement about now. */
   readonly isPast?: boolean;
   /** The Unix time of the record, if a title proof shows it at a time of the user. */
   readonly atMs?: number;
@@ -72,14 +71,14 @@ function describePledge(receipt: Receipt, account: number | undefined): string {
 /** Returns the verdict on `statement` if its proof says nothing about the present. */
 export function describePastProof(
   statement: string,
-  period: bigint,
+  time: Date,
   { isPast, atMs }: Question,
   ageMs: number,
 ): Verdict | undefined {
   if (!isPast && atMs === undefined && ageMs <= MAX_CHECKPOINT_AGE_MS) return undefined;
   return {
     tone: "warning",
-    title: `Authentic as of ${atMs === undefined ? formatTime(getPeriodEnd(period)) : formatExactTime(atMs)}`,
+    title: `Authentic as of ${atMs === undefined ? formatTime(time) : formatExactTime(atMs)}`,
     message: `${statement} at that time. No longer current: it may have changed since.`,
   };
 }
@@ -98,7 +97,7 @@ function describePastStanding(record: ProvedReceipt): string {
 export function describeProof(
   record: ProvedReceipt,
   changes: readonly Change[] | undefined,
-  period: bigint,
+  time: Date,
   question: Question,
   ageMs: number,
 ): Verdict {
@@ -130,7 +129,7 @@ export function describeProof(
       "The proof is authentic, but the receipt is no longer a claim to grain.",
     );
   }
-  const pastVerdict = describePastProof(`${identity} ${pledge}`, period, question, ageMs);
+  const pastVerdict = describePastProof(`${identity} ${pledge}`, time, question, ageMs);
   if (pastVerdict)
     return { ...pastVerdict, message: pastVerdict.message + describePastStanding(record) };
   if (site?.limits.is_active === false) {

@@ -2,6 +2,7 @@
 
 import {
   type BatchProof,
+  type BlockProof,
   type Change,
   type Holding,
   type PortfolioProof,
@@ -25,28 +26,78 @@ import {
   formatIssuedQuantity,
   formatExactTime,
   formatTime,
+  getPeriodEnd,
   getReceiptNumber,
   listFacts,
   listTerms,
 } from "./descriptions.js";
+import { getCurrentAgeMs } from "./time.js";
 import { type Question, describePastProof, describeProof } from "./verdict.js";
 
+/** The checkpoint or the block at which a proof holds. */
+export interface ProofTime {
+  readonly time: Date;
+  readonly row: Row;
+  /** Absent if nothing shows when the proof was current. */
+  readonly getAgeMs?: () => number;
+  readonly isPast?: boolean;
+}
+
+/** A file that the user can save, and what it lacks. */
+export interface Download {
+  readonly proof: object;
+  readonly fileName: string;
+  readonly note?: string;
+}
+
 export interface View {
-  /** `ageMs` is the time since the end of `period`. */
+  /** `ageMs` is the time since `proofTime`. */
   readonly describeVerdict: (ageMs: number) => Verdict;
   /** Absent if the proof is about a fixed time. */
-  readonly period?: bigint;
+  readonly proofTime?: ProofTime;
   readonly facts: Row[];
   readonly terms?: Row[];
   /** The first row is the header. */
   readonly table?: string[][];
-  readonly proof: object;
-  readonly fileName: string;
-  /**
-   * Present if `proof` lacks the standing of the warehouse. Returns a proof that has all of `proof`
-   * and that standing, if there is one.
-   */
-  readonly fetchCompleteProof?: () => Promise<object | undefined>;
+  readonly download: Download;
+  /** Returns a better file than `download`, if there is one. */
+  readonly fetchDownload?: () => Promise<Download | undefined>;
+}
+
+const NO_STANDING_NOTE =
+  "does not prove the warehouse’s standing. For that, save a current check without the history.";
+
+function getCheckpointTime(period: bigint, { isPast }: Question): ProofTime {
+  const getAgeMs = () => getCurrentAgeMs(period);
+  return { time: getPeriodEnd(period), row: ["Period", String(period)], getAgeMs, isPast };
+}
+
+export function buildReceiptDownload(proof: ReceiptProof | BatchProof, receipt: bigint): Download {
+  const fileName = `receipt-${receipt}-period-${proof.checkpoint.period}`;
+  return { proof, fileName, note: "pages" in proof ? undefined : NO_STANDING_NOTE };
+}
+
+/** Shows `holding` of `proof`. Only the proof of a nonce has `getAgeMs`, and can be current. */
+export function buildBlockView(
+  proof: BlockProof,
+  holding: Holding,
+  question: Question,
+  getAgeMs?: () => number,
+): View {
+  const { height, timestamp_ms } = proof.block.record;
+  const [time, isPast] = [new Date(Number(timestamp_ms)), getAgeMs === undefined];
+  return {
+    describeVerdict: (ageMs) =>
+      describeProof(holding, undefined, time, { ...question, isPast }, ageMs),
+    proofTime: { time, row: ["Block", String(height)], getAgeMs, isPast },
+    facts: listFacts(holding),
+    terms: listTerms(holding.terms),
+    download: {
+      proof,
+      fileName: `receipt-${holding.receipt.id}-block-${height}`,
+      note: "is a block proof, which shows only when it held. Older verifiers do not read it.",
+    },
+  };
 }
 
 /** Shows one receipt of `proof`. */
@@ -61,12 +112,12 @@ export function buildReceiptView(
   const hasOneTime = record.sitePeriod === period && question.atMs === undefined;
   const shown = hasOneTime ? { ...record, sitePeriod: undefined } : record;
   return {
-    describeVerdict: (ageMs) => describeProof(shown, changes, period, question, ageMs),
-    period,
+    describeVerdict: (ageMs) =>
+      describeProof(shown, changes, getPeriodEnd(period), question, ageMs),
+    proofTime: getCheckpointTime(period, question),
     facts: listFacts(shown),
     terms: listTerms(record.terms),
-    proof,
-    fileName: `receipt-${record.receipt.id}-period-${period}`,
+    download: buildReceiptDownload(proof, record.receipt.id),
   };
 }
 
@@ -107,12 +158,14 @@ export function buildTitleView(
   });
   return {
     ...view,
-    period: question.atMs === undefined ? checkpoint.period : undefined,
+    proofTime: question.atMs === undefined ? view.proofTime : undefined,
     facts: [...view.facts, ...parts],
     table: buildChangeTable(changes),
-    proof,
-    fetchCompleteProof: () => Promise.resolve(undefined),
-    fileName: `title-${receipt.id}-period-${checkpoint.period}`,
+    download: {
+      proof,
+      fileName: `title-${receipt.id}-period-${checkpoint.period}`,
+      note: NO_STANDING_NOTE,
+    },
   };
 }
 
@@ -144,8 +197,7 @@ export function buildRequestView(proof: RequestProof): View {
       ["Executed at", formatTime(new Date(Number(block.timestamp_ms)))],
     ],
     table: buildChangeTable(listChanges(proof.request)),
-    proof,
-    fileName: `request-${result.request_id.slice(0, 16)}`,
+    download: { proof, fileName: `request-${result.request_id.slice(0, 16)}` },
   };
 }
 
@@ -182,8 +234,9 @@ export function buildPortfolioView(proof: PortfolioProof, question: Question): V
       ? { tone: "valid", title: `✓ ${title}`, message }
       : { tone: "warning", title, message };
   return {
-    describeVerdict: (ageMs) => describePastProof(title, period, question, ageMs) ?? verdict,
-    period,
+    describeVerdict: (ageMs) =>
+      describePastProof(title, getPeriodEnd(period), question, ageMs) ?? verdict,
+    proofTime: getCheckpointTime(period, question),
     facts: [
       ["Account", account],
       ["Receipts held", formatTotals(held)],
@@ -200,7 +253,6 @@ export function buildPortfolioView(proof: PortfolioProof, question: Question): V
       ["Receipts at suspended warehouses", formatTotals(suspended)],
     ],
     table: [["Registry id", "Number", "Warehouse", "Grain", "Holder", "Pledgee"], ...rows],
-    proof,
-    fileName: `portfolio-${proof.account}-period-${period}`,
+    download: { proof, fileName: `portfolio-${proof.account}-period-${period}` },
   };
 }

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { respondWith } from "../../javascript/test/mock-operators.js";
+import { BLOCK_PATH, getBatchState, serveBlockProof } from "../../javascript/test/mock-blocks.js";
 import { HISTORY_VECTORS, getDocument, mergeCase } from "../../javascript/test/vectors.js";
 import { PHONE, fillForm, readResult } from "./browser.js";
 import {
@@ -70,9 +70,7 @@ test("check the collateral of a batch proof offline", async (context) => {
 test("list the parts of a split receipt, and its holder at a past time", async (context) => {
   const { text } = getDocument("split_title");
   const behaviors = listOperators({
-    "/v1/receipts/2/proof": respondWith(
-      JSON.stringify((JSON.parse(text) as { current: object }).current),
-    ),
+    [BLOCK_PATH]: serveBlockProof(getBatchState("split_collateral")),
     "/v1/receipts/2/title": serveDocument("split_title"),
   });
   const { page } = await openPage(context, { behaviors });

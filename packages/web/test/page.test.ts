@@ -39,6 +39,9 @@ test("report an unknown receipt, checkpoints and health", async (context) => {
   const { page } = await openPage(context);
   await fillForm(page, { receipt: "9" });
   await page.locator("#verify").click();
+  assert.match((await readResult(page)).verdict ?? "", /had no receipt with this id/);
+  await fillForm(page, { period: "900000000" });
+  await page.locator("#verify").click();
   assert.match((await readResult(page)).verdict ?? "", /does not exist. That is not proved/);
   await page.locator("#checkpoints").getByText("900000000").waitFor();
   await page.locator("#check-operators").click();
@@ -186,22 +189,17 @@ test("print the registry, its key and the verdict of 100 operators", async (cont
   }
 });
 
-test("verify a receipt without asking most operators for more than the time", async (context) => {
-  const [calledIndexes, timeIndexes] = [new Set<number>(), new Set<number>()];
-  const behaviors = Array.from({ length: 100 }, (_, index) => (url: string) => {
-    (url === "/v1/status" ? timeIndexes : calledIndexes).add(index);
-    return routeByPath(HONEST_ROUTES)(url);
+test("verify a receipt without asking most operators", async (context) => {
+  const calledIndexes = new Set<number>();
+  const behaviors = Array.from({ length: 100 }, (_, index) => (url: string, body?: string) => {
+    calledIndexes.add(index);
+    return routeByPath(HONEST_ROUTES)(url, body);
   });
   const { page } = await openPage(context, { behaviors });
   await fillForm(page, { receipt: "2", pledgee: "7" });
   await page.locator("#verify").click();
   assert.equal((await readResult(page)).tone, "valid");
   assert.ok(calledIndexes.size <= 12, `${calledIndexes.size} operators were called`);
-  // The time needs 34 operators, and a loaded machine adds hedges.
-  assert.ok(
-    34 <= timeIndexes.size && timeIndexes.size <= 34 + 50,
-    `${timeIndexes.size} operators were asked for the time`,
-  );
 });
 
 const skip = process.env.FIREFOX && "Playwright reports no download of Firefox";

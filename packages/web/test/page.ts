@@ -6,6 +6,7 @@ import { type TestContext, after } from "node:test";
 
 import type { Page } from "playwright-core";
 
+import { BLOCK_PATH, serveBlockProof } from "../../javascript/test/mock-blocks.js";
 import {
   type Behavior,
   refuseWith,
@@ -32,6 +33,7 @@ export const HONEST_ROUTES = {
   "/v1/status": respondWith(`{"signing":true,"unix_ms":${NOW_MS}}`),
   "/v1/checkpoints/latest": serveDocument("checkpoint"),
   "/v1/receipts/2/proof": respondWith(PROOF),
+  [BLOCK_PATH]: serveBlockProof(),
   "/v1/sites/1/proof": serveDocument("site"),
 };
 

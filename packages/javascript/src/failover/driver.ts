@@ -81,6 +81,8 @@ export interface Exchange<T> {
   readonly recordHead?: (apiUrl: string) => void;
   /** Replaces `parseJson`. */
   readonly parseBody?: (content: Uint8Array) => unknown;
+  /** Returns the result that an error other than a transient one establishes, or throws. */
+  readonly acceptError?: (error: OperatorError) => T;
   /** Returns the result that `response` establishes, or throws. */
   acceptResponse(response: unknown, call: Call): T;
 }
@@ -250,7 +252,7 @@ export class FailoverDriver {
           try {
             const reply = await response;
             source = reply.source;
-            const value = exchange.acceptResponse(parseReply(exchange, reply), reply);
+            const value = acceptReply(exchange, reply);
             this.#succeededAtMs = getMonotonicMs();
             attempts.finishCall(this.#succeededAtMs, operator, "accepted");
             return value;
@@ -340,8 +342,9 @@ export class FailoverDriver {
   }
 }
 
-/** Returns the parsed body of a successful response, or throws. */
-function parseReply(exchange: Exchange<unknown>, { status, content, member }: Reply): unknown {
+/** Returns the result that `reply` establishes, or throws. */
+function acceptReply<T>(exchange: Exchange<T>, reply: Reply): T {
+  const { status, content, member } = reply;
   const isUnsigned = (exchange.committee ?? exchange.needsNonce) && !member;
   const error = findError(status, content);
   if (
@@ -350,9 +353,15 @@ function parseReply(exchange: Exchange<unknown>, { status, content, member }: Re
     classifyError(error, exchange.traffic) === "unconfirmed"
   )
     throw new Error(`unsigned ${error.code}: ${error.message}`);
+  if (
+    exchange.acceptError &&
+    error instanceof OperatorError &&
+    !TRANSIENT_CODES.includes(error.code)
+  )
+    return exchange.acceptError(error);
   if (error) throw error;
   if (isUnsigned && exchange.needsAgreement) throw new Error("expected the signature of a member");
-  return (exchange.parseBody ?? parseResponseJson)(content);
+  return exchange.acceptResponse((exchange.parseBody ?? parseResponseJson)(content), reply);
 }
 
 function classifyError(error: unknown, traffic?: Traffic): CallResult {

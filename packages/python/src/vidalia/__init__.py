@@ -1,6 +1,7 @@
 """Verification of Vidalia checkpoints, proofs and acknowledgments, and a client with failover."""
 
 from vidalia.block_proof import MAX_BLOCK_AGE_MS, BlockProof
+from vidalia.block_reader import MissingProofError, ProvedWrite, VerifiedBlockProof
 from vidalia.changes import Change, list_changes
 from vidalia.client import Client, SubmitResult
 from vidalia.conventions import (
@@ -87,11 +88,13 @@ __all__ = [
     "ExecutedRequest",
     "Holding",
     "Issue",
+    "MissingProofError",
     "OpenAccount",
     "Operation",
     "PastResult",
     "Pledge",
     "PortfolioProof",
+    "ProvedWrite",
     "Receipt",
     "ReceiptProof",
     "Reconciliation",
@@ -113,6 +116,7 @@ __all__ = [
     "UnavailableError",
     "UnknownOutcomeError",
     "Variant",
+    "VerifiedBlockProof",
     "Verifier",
     "VerifyError",
     "VerifyErrorCode",

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 from hashlib import sha256
+from typing import TypedDict
 
 from vidalia.codec import HASH_CODEC, U8, U64, U64_CODEC, Bytes32, encode_struct, raise_malformed
 from vidalia.errors import VerifyError, check_equal
@@ -46,6 +47,18 @@ class BlockProof:
     state: StateSummary
     pages: tuple[ProofPage, ...]
     nonce_proof: NonceProof | None
+
+
+class BlockOptions(TypedDict, total=False):
+    """The fields of a `BlockFreshness` that a live read can have."""
+
+    nonce: bytes | None
+    after: Acknowledgment | BlockProof | None
+    min_height: int | None
+
+
+class SavedBlockOptions(BlockOptions, total=False):
+    height: int | None
 
 
 @dataclass(frozen=True)

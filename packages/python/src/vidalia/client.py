@@ -7,9 +7,17 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
-from typing import Self, cast
+from typing import Self, TypeVar, Unpack, cast
 
 from vidalia.batcher import Batcher
+from vidalia.block_proof import BlockOptions
+from vidalia.block_reader import (
+    BlockReader,
+    ProvedWrite,
+    VerifiedBlockProof,
+    parse_proof_ids,
+    select_freshness,
+)
 from vidalia.changes import Change, get_first_cursor
 from vidalia.clock import DeviceClock, describe_offset
 from vidalia.codec import (
@@ -48,7 +56,7 @@ from vidalia.operations import Enforce, Operation, Pledge, Release, Transfer, Ve
 from vidalia.operator_pool import OperatorPool
 from vidalia.page_sizer import MAX_PAGE_REQUESTS, MIN_PAGE_BYTES, PageSizer
 from vidalia.pages import map_pages, split_into_chunks
-from vidalia.portfolio import check_collateral
+from vidalia.portfolio import check_block_receipt, check_collateral
 from vidalia.prior_versions import PriorVersionReader, VersionQuery
 from vidalia.registry import parse_registry
 from vidalia.signing import (
@@ -58,7 +66,7 @@ from vidalia.signing import (
     UnknownOutcomeError,
     sign_request,
 )
-from vidalia.submission import OutageDetector, PageResult, Submission
+from vidalia.submission import OutageDetector, PageResult, ProofRequest, Submission
 from vidalia.title import Title
 from vidalia.tracker import (
     AccountTracker,
@@ -70,6 +78,8 @@ from vidalia.tracker import (
 from vidalia.verifier import Verifier
 from vidalia.versions import MAX_PAGE_RECEIPTS, VersionReader
 
+T = TypeVar("T")
+
 _REQUEST_LIFETIME_MS = 20_000
 """Time from signing to the expiry of a request."""
 _UNPLEDGED_VERSION = 2**32 - 1
@@ -80,7 +90,7 @@ SubmitResult = Acknowledgment | RejectedError | RefusedError | UnknownOutcomeErr
 
 
 class Client:
-    """A thread-safe client of one registry. A read is never older than its earlier calls."""
+    """A thread-safe client of one registry. No checkpoint is older than its earlier calls."""
 
     def __init__(
         self,
@@ -125,6 +135,7 @@ class Client:
             timeout_s,
         )
         self._documents = DocumentReader(self._pool, self._reader, self.verifier)
+        self._blocks = BlockReader(self._pool, self._reader, self.verifier)
         self._prior_versions = PriorVersionReader(self._pool)
         self._finder = RequestFinder(self._pool, self.verifier)
 
@@ -176,6 +187,51 @@ class Client:
         proof = self.fetch_batch_proof(receipts)
         check_collateral(proof, pledgee)
         return proof
+
+    def fetch_block_proof(
+        self, receipts: Sequence[int], **options: Unpack[BlockOptions]
+    ) -> VerifiedBlockProof:
+        """Returns a verified block proof of up to 256 `receipts`; see `list_holdings`.
+
+        By default the client draws a `nonce`, so the proof includes every request that was
+        acknowledged before the call, whatever the device's clock says. With `after` or
+        `min_height`, it does so only if no block is recent. A `VerifyError` with the code
+        `unknown_receipt` is proved too.
+        """
+        return self._blocks.fetch_page(parse_proof_ids(receipts), select_freshness(options))
+
+    def fetch_block_proofs(
+        self, receipts: Sequence[int], **options: Unpack[BlockOptions]
+    ) -> list[VerifiedBlockProof]:
+        """Like `fetch_block_proof`, for any number. The proofs may be of different blocks."""
+        return self._blocks.fetch_proofs(receipts, select_freshness(options))
+
+    def check_block_receipt(
+        self,
+        receipt: int,
+        *,
+        holder: int | Omitted = OMITTED,
+        pledgee: int | Omitted = OMITTED,
+        **options: Unpack[BlockOptions],
+    ) -> VerifiedBlockProof:
+        """Like `fetch_block_proof`, and raises a `VerifyError` for another `holder` or `pledgee`.
+
+        Naming `pledgee` also requires a site in good standing.
+        """
+        expectation = Expectation(receipt, holder, pledgee, None)
+        verified = self.fetch_block_proof([receipt], **options)
+        check_block_receipt(verified.proof, expectation)
+        return verified
+
+    def check_block_collateral(
+        self, receipts: Sequence[int], pledgee: int, **options: Unpack[BlockOptions]
+    ) -> list[VerifiedBlockProof]:
+        """Like `check_collateral`, with the proofs of `fetch_block_proofs`."""
+        U32_CODEC.parse_value(pledgee, "pledgee")
+        proofs = self.fetch_block_proofs(receipts, **options)
+        for verified in proofs:
+            check_collateral(verified.proof, pledgee)
+        return proofs
 
     def fetch_portfolio(self, account: int, *, period: int | None = None) -> PortfolioProof:
         """Returns a verified proof of all active receipts that `account` holds or has in pledge.
@@ -360,13 +416,30 @@ class Client:
         Raises `RejectedError` or `RefusedError` if it can never apply, and `UnknownOutcomeError`
         if it may have.
         """
+        return self._submit_request(request, self._submissions.run_item)
+
+    def submit_with_proof(self, request: SignedRequest, receipts: Sequence[int]) -> ProvedWrite:
+        """Like `submit_request`, with a block proof of up to 256 `receipts` in the same response.
+
+        Raises `MissingProofError` if only the proof fails.
+        """
+        proof_request = ProofRequest(parse_proof_ids(receipts))
+        submission = Submission(
+            self._pool, self.verifier, self._bulk_sizer, [request], proof_request
+        )
+        acknowledgment = self._submit_request(request, lambda _: submission.submit_page()[0])
+        return self._blocks.complete_write(acknowledgment, proof_request)
+
+    def _submit_request(
+        self, request: SignedRequest, send_request: Callable[[SignedRequest], PageResult]
+    ) -> Acknowledgment:
         if not isinstance(request.encoding, bytes):  # It would fail the others of its page.
             raise_malformed("request.encoding", "bytes")
         try:
             if self._record_request:
                 self._record_request(request)
             try:
-                answer = self._submissions.run_item(request)
+                answer = send_request(request)
             except UnavailableError as error:
                 answer = error
             [result] = self._build_results([(request, answer)])
@@ -434,9 +507,27 @@ class Client:
         A release or an enforcement is signed only for the version that the receipt had when the
         call began. Any other operation takes one operator's version, and after a conflict that one.
         """
+        return self._write_receipt(key, receipt, build_operation, self.submit_request)
 
-        def submit_operation(operation: Operation) -> Acknowledgment:
-            return self.submit_request(self.sign_operations(key, [operation]))
+    def write_with_proof(
+        self,
+        key: AccountSigner,
+        receipt: int,
+        build_operation: Callable[[VersionedReceipt], Operation],
+    ) -> ProvedWrite:
+        """Like `write_receipt`, with a block proof of `receipt`; see `submit_with_proof`."""
+        submit_request = partial(self.submit_with_proof, receipts=[receipt])
+        return self._write_receipt(key, receipt, build_operation, submit_request)
+
+    def _write_receipt(
+        self,
+        key: AccountSigner,
+        receipt: int,
+        build_operation: Callable[[VersionedReceipt], Operation],
+        submit_request: Callable[[SignedRequest], T],
+    ) -> T:
+        def submit_operation(operation: Operation) -> T:
+            return submit_request(self.sign_operations(key, [operation]))
 
         query = VersionQuery(U64_CODEC.parse_value(receipt, "receipt"))
         stated_version = self._versions.fetch_version(query.receipt)
@@ -465,6 +556,12 @@ class Client:
 
     def pledge_receipt(self, key: AccountSigner, receipt: int, to: int) -> Acknowledgment:
         return self.write_receipt(key, receipt, lambda versioned: Pledge(versioned, to))
+
+    def transfer_with_proof(self, key: AccountSigner, receipt: int, to: int) -> ProvedWrite:
+        return self.write_with_proof(key, receipt, lambda versioned: Transfer(versioned, to))
+
+    def pledge_with_proof(self, key: AccountSigner, receipt: int, to: int) -> ProvedWrite:
+        return self.write_with_proof(key, receipt, lambda versioned: Pledge(versioned, to))
 
     def release_receipt(
         self, key: AccountSigner, receipt: int, *, version: int | None = None

@@ -10,6 +10,7 @@ from vidalia.errors import RefusedError, UnavailableError, VerifyError, check_eq
 from vidalia.formats import AccountProof
 from vidalia.freshness import FreshReader, ProofRoute
 from vidalia.history_formats import (
+    MAX_PROOF_RECEIPTS,
     BatchProof,
     CountsProof,
     PortfolioProof,
@@ -25,7 +26,6 @@ from vidalia.portfolio import check_ascending, check_counts, check_portfolio
 from vidalia.title import Title, check_title, check_title_page, rebase_entries
 from vidalia.verifier import Verifier
 
-_MAX_PAGE_RECEIPTS = 256
 _MIRROR_GRACE_S = 4
 _MIRROR_SCHEDULE_S = 16
 """With the grace, a third of the 64 s for which operators keep the state of a period."""
@@ -101,8 +101,8 @@ class DocumentReader:
 
     def fetch_batch_proof(self, receipts: Sequence[int], period: int | None) -> BatchProof:
         ids = sorted({U64_CODEC.parse_value(receipt, "receipt") for receipt in receipts})
-        first = self._fetch_batch_page(ids[:_MAX_PAGE_RECEIPTS], period)
-        others = self._fetch_pages(ids[_MAX_PAGE_RECEIPTS:], first.checkpoint.period)
+        first = self._fetch_batch_page(ids[:MAX_PROOF_RECEIPTS], period)
+        others = self._fetch_pages(ids[MAX_PROOF_RECEIPTS:], first.checkpoint.period)
         return replace(first, pages=first.pages + others)
 
     def fetch_portfolio(self, account: AccountProof) -> PortfolioProof:
@@ -163,7 +163,7 @@ class DocumentReader:
             received_count += len(chunk)
             return list(proof.pages)
 
-        return tuple(map_pages(split_into_chunks(ids, _MAX_PAGE_RECEIPTS), fetch_chunk, 1))
+        return tuple(map_pages(split_into_chunks(ids, MAX_PROOF_RECEIPTS), fetch_chunk, 1))
 
     def _fetch_batch_page(
         self, ids: Sequence[int], period: int | None, *, allows_mirrors: bool = True

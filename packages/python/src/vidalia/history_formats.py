@@ -34,6 +34,8 @@ from vidalia.formats import (
 from vidalia.json_text import Variant
 
 ACCOUNTS_PER_COUNTS_LEAF = 6
+MAX_PROOF_RECEIPTS = 256
+"""Most receipts that one call proves."""
 
 
 class _UnionCodec:

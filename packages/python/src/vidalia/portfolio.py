@@ -7,7 +7,7 @@ from itertools import pairwise
 from vidalia.block_proof import BlockProof
 from vidalia.codec import U32_CODEC, encode_struct, raise_malformed
 from vidalia.errors import VerifyError, check_equal
-from vidalia.expectation import OMITTED, check_accounts
+from vidalia.expectation import OMITTED, Expectation, check_accounts
 from vidalia.formats import Receipt, Site, Terms
 from vidalia.history_formats import (
     ACCOUNTS_PER_COUNTS_LEAF,
@@ -85,6 +85,14 @@ def check_collateral(proof: BatchProof | BlockProof, pledgee: int) -> None:
     for holding in list_holdings(proof):
         if error := holding.find_collateral_error(pledgee):
             raise error
+
+
+def check_block_receipt(proof: BlockProof, expectation: Expectation) -> None:
+    """Checks the accounts of `expectation` against the one receipt of `proof`, with its site."""
+    [receipt] = list_receipts(proof)
+    check_accounts(receipt, expectation.holder, OMITTED)
+    if expectation.pledgee is not OMITTED:
+        check_collateral(proof, expectation.pledgee)
 
 
 def is_in_portfolio(receipt: Receipt, account: int) -> bool:

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Sequence
+from dataclasses import dataclass
 from typing import cast
 
 from vidalia.codec import raise_malformed
@@ -33,6 +34,14 @@ _VERIFICATION_LOCK = ProcessLock()
 PageResult = Acknowledgment | RefusedError | UnavailableError
 
 
+@dataclass
+class ProofRequest:
+    """Receipts to prove with the acknowledgments of a page, and the last, unverified proof."""
+
+    ids: Sequence[int]
+    proof: object = None
+
+
 class Submission:
     def __init__(
         self,
@@ -40,7 +49,9 @@ class Submission:
         verifier: Verifier,
         sizer: PageSizer,
         requests: Sequence[SignedRequest],
+        proof_request: ProofRequest | None = None,
     ) -> None:
+        self._proof_request = proof_request
         self._pool, self._verifier, self._requests = pool, verifier, requests
         self._results: dict[SignedRequest, PageResult] = {}
         self._last: Acknowledgment | None = None
@@ -61,8 +72,9 @@ class Submission:
                 self._results[request] = RefusedError("too_large", message)
         byte_count = sum(len(request.encoding) for request in self._requests)
         self._deadline_ms = deadline_ms or self._pool.compute_deadline_ms()
+        route = "block-proof" if self._proof_request else "batch"
         exchange = Exchange(
-            f"/v1/requests/batch?wait_ms={WRITE_WAIT_MS}",
+            f"/v1/requests/{route}?wait_ms={WRITE_WAIT_MS}",
             self._accept_body,
             self._build_body,
             traffic="write",
@@ -85,7 +97,8 @@ class Submission:
         requests = [request for request in self._requests if request not in self._results]
         self._sent_requests[api_url] = requests
         self._call_starts[api_url] = sum(len(item.encoding) for item in requests), time.monotonic()
-        return {"requests": [request.encoding.hex() for request in requests]}
+        body = {"requests": [request.encoding.hex() for request in requests]}
+        return {**body, "receipts": self._proof_request.ids} if self._proof_request else body
 
     def _record_head(self, api_url: str) -> None:
         byte_count, started_at = self._call_starts[api_url]
@@ -104,6 +117,8 @@ class Submission:
         requests, statuses = self._sent_requests[call.api_url], get_field(response, "results")
         if not isinstance(statuses, list) or len(statuses) != len(requests):
             raise_malformed("results", f"{len(requests)} statuses")
+        if self._proof_request:
+            self._proof_request.proof = get_field(response, "proof")
         reasons = [
             reason
             for request, status in zip(requests, statuses, strict=True)

@@ -2,9 +2,9 @@
 
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
-from typing import TypeVar, cast
+from typing import TypeVar, Unpack, cast
 
-from vidalia.block_proof import BlockFreshness, BlockProof
+from vidalia.block_proof import BlockFreshness, BlockProof, SavedBlockOptions
 from vidalia.codec import (
     HASH_CODEC,
     U32_CODEC,
@@ -39,7 +39,13 @@ from vidalia.formats import (
 from vidalia.group_key import GroupKey
 from vidalia.history_formats import BatchProof, PortfolioProof, RequestProof, TitleProof
 from vidalia.json_text import MAX_LARGE_DOCUMENT_BYTES, parse_json
-from vidalia.portfolio import check_collateral, check_pages, check_portfolio, check_receipt_set
+from vidalia.portfolio import (
+    check_block_receipt,
+    check_collateral,
+    check_pages,
+    check_portfolio,
+    check_receipt_set,
+)
 from vidalia.statement import check_format_version, check_path, check_state, check_state_root
 from vidalia.title import Title, check_execution, check_inclusion, check_title
 
@@ -208,11 +214,7 @@ class Verifier:
         self,
         document: JsonInput,
         receipts: Sequence[int],
-        *,
-        nonce: bytes | None = None,
-        after: Acknowledgment | BlockProof | None = None,
-        min_height: int | None = None,
-        height: int | None = None,
+        **freshness: Unpack[SavedBlockOptions],
     ) -> BlockProof:
         """Verifies that a block proof has exactly `receipts`, under exactly one rule of freshness.
 
@@ -222,13 +224,13 @@ class Verifier:
 
         The error `unknown_receipt` is proved like a success.
         """
-        freshness = BlockFreshness(nonce, after, min_height, height)
+        rule = BlockFreshness(**freshness)
         ids = {U64_CODEC.parse_value(receipt, "receipt") for receipt in receipts}
         proof = _parse_large_proof(BlockProof, document)
         check_pages(proof)
         check_state_root(proof.format_version, proof.state, proof.block.state_root)
         self._check_block_signature(proof.block, proof.signature)
-        freshness.check_proof(proof, self.get_time_ms())
+        rule.check_proof(proof, self.get_time_ms())
         unknown = {receipt for receipt in ids if receipt >= proof.state.receipts.size}
         check_receipt_set(proof, ids - unknown)
         if unknown:
@@ -236,21 +238,30 @@ class Verifier:
             raise VerifyError("unknown_receipt", message)
         return proof
 
+    def verify_block_receipt(
+        self,
+        document: JsonInput,
+        *,
+        receipt: int,
+        holder: int | Omitted = OMITTED,
+        pledgee: int | Omitted = OMITTED,
+        **freshness: Unpack[SavedBlockOptions],
+    ) -> BlockProof:
+        """Like `verify_receipt_proof`. Naming `pledgee` also requires a site in good standing."""
+        expectation = Expectation(receipt, holder, pledgee, None)
+        proof = self.verify_block_proof(document, [receipt], **freshness)
+        check_block_receipt(proof, expectation)
+        return proof
+
     def verify_block_collateral(
         self,
         document: JsonInput,
         receipts: Sequence[int],
         pledgee: int,
-        *,
-        nonce: bytes | None = None,
-        after: Acknowledgment | BlockProof | None = None,
-        min_height: int | None = None,
-        height: int | None = None,
+        **freshness: Unpack[SavedBlockOptions],
     ) -> BlockProof:
         """Like `verify_collateral`, for a block proof."""
-        proof = self.verify_block_proof(
-            document, receipts, nonce=nonce, after=after, min_height=min_height, height=height
-        )
+        proof = self.verify_block_proof(document, receipts, **freshness)
         check_collateral(proof, pledgee)
         return proof
 

@@ -115,12 +115,22 @@ class Exchange(Generic[T]):
     """Gets the API URL of each call whose response head has arrived, on the call's thread."""
     cancellation: Event | None = None
     """Ends the exchange like its timeout, at its next response or timer."""
+    accept_error: Callable[[OperatorError], T] | None = None
+    """Returns the result that an error other than a transient one establishes, or raises."""
     check_committee: Callable[[], None] | None = None
     """Runs at least once a second while the exchange is open, and may end it by raising."""
 
 
 def get_monotonic_ms() -> int:
     return time.monotonic_ns() // 1_000_000
+
+
+def _accept_reply(exchange: Exchange[T], response: object, call: Call) -> T:
+    if not isinstance(response, OperatorError):
+        return exchange.accept_response(response, call)
+    if exchange.accept_error and response.code not in (None, *TRANSIENT_CODES):
+        return exchange.accept_error(response)
+    raise response
 
 
 def _classify_error(error: VidaliaError, traffic: Traffic) -> CallResult:
@@ -331,9 +341,7 @@ class FailoverDriver:
             except Empty:
                 continue
             try:
-                if isinstance(response, OperatorError):
-                    raise response
-                value = exchange.accept_response(response, call)
+                value = _accept_reply(exchange, response, call)
             except VidaliaError as error:
                 result = _classify_error(error, exchange.traffic)
                 last_error = f"{call.api_url}: {error}"
