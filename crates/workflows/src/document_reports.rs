@@ -2,14 +2,14 @@
 
 use serde::Serialize;
 use vidalia_types::{
-    Account, AccountId, BlockRecord, Checkpoint, Height, Nonce, Period, Receipt, ReceiptId,
-    ReceiptProof, RequestBody, RequestResult, StateRoot, queries::Change,
+    Account, AccountId, BlockRecord, Checkpoint, Height, Period, Receipt, ReceiptId, ReceiptProof,
+    RequestBody, RequestResult, StateRoot, queries::Change,
 };
 use vidalia_verify::{BatchProof, BlockProof, ExecutedRequest, PortfolioProof, Title};
 
 use crate::{
     claim::{Claim, DocumentKind},
-    reports::{BatchReport, ReceiptReport, SiteReport},
+    reports::{BatchReport, BlockTime, ReceiptReport, SiteReport},
     verification::VerifiedDocument,
 };
 
@@ -48,35 +48,6 @@ impl<'a> CheckpointReport<BatchReport<'a>> {
             BatchReport::new(proof.iterate_holdings(), pledgee),
             &proof.checkpoint,
         )
-    }
-}
-
-/// When block proofs held. They say nothing about a later time.
-#[derive(Clone, Copy, Debug, Serialize)]
-pub struct BlockTime {
-    /// Of the earliest block.
-    pub height: Height,
-    pub timestamp_ms: u64,
-    /// Set if the proofs are of several blocks.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub last_height: Option<Height>,
-    /// The verified nonce, after whose creation each block was proposed.
-    pub nonce: Option<Nonce>,
-}
-
-impl BlockTime {
-    /// # Panics
-    /// If `proofs` is empty.
-    pub fn new(proofs: &[BlockProof], nonce: Option<Nonce>) -> Self {
-        let records = proofs.iter().map(|proof| &proof.block.record);
-        let first = (records.clone().min_by_key(|record| record.height)).expect("a block proof");
-        let last_height = records.map(|record| record.height).max();
-        Self {
-            height: first.height,
-            timestamp_ms: first.timestamp_ms,
-            last_height: last_height.filter(|height| *height != first.height),
-            nonce,
-        }
     }
 }
 

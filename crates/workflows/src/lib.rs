@@ -6,6 +6,7 @@
 
 pub mod account_keys;
 mod batches;
+pub mod block_proofs;
 pub mod bundle;
 mod cancellations;
 pub mod claim;

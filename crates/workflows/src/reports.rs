@@ -5,10 +5,10 @@ use std::borrow::Cow;
 use serde::Serialize;
 use vidalia_book::Totals;
 use vidalia_types::{
-    AccountId, Acknowledgment, CommodityId, Height, Mass, Outcome, Period, Receipt, ReceiptId,
-    RequestId, Site, SiteId, SiteLimits, Terms, Unit,
+    AccountId, Acknowledgment, CommodityId, Height, Mass, Nonce, Outcome, Period, Receipt,
+    ReceiptId, RequestId, Site, SiteId, SiteLimits, Terms, Unit,
 };
-use vidalia_verify::Holding;
+use vidalia_verify::{BlockProof, Holding};
 
 /// The outcome of a request.
 #[derive(Debug, Serialize)]
@@ -29,6 +29,9 @@ pub struct WriteReport<'a> {
     pub account: Option<AccountId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub checksummed_account: Option<String>,
+    /// The block of the proof that came with the write, which may follow that of the write.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub block_proof: Option<BlockTime>,
 }
 
 impl<'a> WriteReport<'a> {
@@ -52,6 +55,36 @@ impl<'a> WriteReport<'a> {
                 .collect(),
             account,
             checksummed_account: account.map(AccountId::to_checksummed),
+            block_proof: None,
+        }
+    }
+}
+
+/// When block proofs held. They say nothing about a later time.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct BlockTime {
+    /// Of the earliest block.
+    pub height: Height,
+    pub timestamp_ms: u64,
+    /// Set if the proofs are of several blocks.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub last_height: Option<Height>,
+    /// The verified nonce, after whose creation each block was proposed.
+    pub nonce: Option<Nonce>,
+}
+
+impl BlockTime {
+    /// # Panics
+    /// If `proofs` is empty.
+    pub fn new(proofs: &[BlockProof], nonce: Option<Nonce>) -> Self {
+        let records = proofs.iter().map(|proof| &proof.block.record);
+        let first = (records.clone().min_by_key(|record| record.height)).expect("a block proof");
+        let last_height = records.map(|record| record.height).max();
+        Self {
+            height: first.height,
+            timestamp_ms: first.timestamp_ms,
+            last_height: last_height.filter(|height| *height != first.height),
+            nonce,
         }
     }
 }

@@ -1,20 +1,21 @@
 //! `transfer`, `pledge`, `release`, `enforce` and `cancel`.
 
-use std::path::{Path, PathBuf};
+use std::path::{Path, PathBuf, absolute};
 
+use anyhow::ensure;
 use serde_json::json;
 use vidalia_cli::{
-    failure::{CommandResult, ExitStatus},
+    failure::{CommandResult, ExitStatus, UsageError},
     output::{Output, get_variant_name, print_diagnostic},
 };
-use vidalia_client::{Client, ProofTarget};
+use vidalia_client::{Client, ProofTarget, VerifiedBlockProof};
 use vidalia_system::{
     files::write_checked_json,
     output_file::{OutputFile, PUBLIC_MODE},
     shutdown::listen_for_shutdown,
 };
 use vidalia_types::{AccountId, Acknowledgment, Operation, Outcome, ReceiptId, VersionedReceipt};
-use vidalia_workflows::reports::WriteReport;
+use vidalia_workflows::reports::{BlockTime, WriteReport};
 
 use super::{
     documents::files::check_state_proof,
@@ -41,6 +42,16 @@ pub struct RecipientArguments {
     /// After a commit, also write a proof of the receipt to this file, sooner than `prove` would
     #[arg(long, value_name = "FILE", value_parser = parse_replaceable_path)]
     proof: Option<PathBuf>,
+    /// After a commit, also write a block proof of the receipt, which needs no wait for a checkpoint
+    #[arg(long, value_name = "FILE", value_parser = parse_replaceable_path)]
+    block_proof: Option<PathBuf>,
+}
+
+/// The files for the proofs of a written receipt.
+#[derive(Default)]
+struct ProofPaths {
+    checkpoint: Option<PathBuf>,
+    block: Option<PathBuf>,
 }
 
 #[derive(Debug, clap::Args)]
@@ -58,8 +69,7 @@ fn parse_replaceable_path(text: &str) -> std::io::Result<PathBuf> {
 }
 
 pub async fn transfer_receipt(arguments: RecipientArguments, output: Output) -> CommandResult {
-    let RecipientArguments { write, to, proof } = arguments;
-    write_receipt(write, proof, output, |receipt| Operation::Transfer {
+    assign_receipt(arguments, output, |receipt, to| Operation::Transfer {
         receipt,
         to,
     })
@@ -67,10 +77,29 @@ pub async fn transfer_receipt(arguments: RecipientArguments, output: Output) -> 
 }
 
 pub async fn pledge_receipt(arguments: RecipientArguments, output: Output) -> CommandResult {
-    let RecipientArguments { write, to, proof } = arguments;
-    write_receipt(write, proof, output, |receipt| Operation::Pledge {
+    assign_receipt(arguments, output, |receipt, to| Operation::Pledge {
         receipt,
         to,
+    })
+    .await
+}
+
+async fn assign_receipt(
+    arguments: RecipientArguments,
+    output: Output,
+    build_operation: fn(VersionedReceipt, AccountId) -> Operation,
+) -> CommandResult {
+    let (checkpoint, block, to) = (arguments.proof, arguments.block_proof, arguments.to);
+    if let Some((checkpoint, block)) = checkpoint.as_ref().zip(block.as_ref()) {
+        let message = "--proof and --block-proof name the same file".to_owned();
+        ensure!(
+            absolute(checkpoint)? != absolute(block)?,
+            UsageError(message)
+        );
+    }
+    let paths = ProofPaths { checkpoint, block };
+    write_receipt(arguments.write, paths, output, |receipt| {
+        build_operation(receipt, to)
     })
     .await
 }
@@ -89,7 +118,13 @@ async fn end_pledge(
     build_operation: fn(VersionedReceipt) -> Operation,
 ) -> CommandResult {
     let Some(version) = arguments.receipt_version else {
-        return write_receipt(arguments.write, None, output, build_operation).await;
+        return write_receipt(
+            arguments.write,
+            ProofPaths::default(),
+            output,
+            build_operation,
+        )
+        .await;
     };
     let (session, id) = (
         arguments.write.signer.open_session()?,
@@ -101,15 +136,15 @@ async fn end_pledge(
 }
 
 pub async fn cancel_receipt(arguments: WriteArguments, output: Output) -> CommandResult {
-    write_receipt(arguments, None, output, |receipt| Operation::Cancel {
-        receipt,
+    write_receipt(arguments, ProofPaths::default(), output, |receipt| {
+        Operation::Cancel { receipt }
     })
     .await
 }
 
 async fn write_receipt(
     arguments: WriteArguments,
-    proof_path: Option<PathBuf>,
+    paths: ProofPaths,
     output: Output,
     build_operation: impl Fn(VersionedReceipt) -> Operation,
 ) -> CommandResult {
@@ -120,36 +155,43 @@ async fn write_receipt(
         proof_file,
         ..
     } = arguments.signer.open_session()?;
-    let interruption = listen_for_shutdown()?;
-    let acknowledgment = run_interruptible_write(&proof_file, async |record_request| {
-        client
-            .write_observed_receipt(
-                &key,
-                account,
-                arguments.receipt,
-                build_operation,
-                record_request,
-            )
-            .await
+    let (id, interruption, mut block_proof) = (arguments.receipt, listen_for_shutdown()?, None);
+    let acknowledgment = run_interruptible_write(&proof_file, async |record| {
+        if paths.block.is_none() {
+            return (client.write_observed_receipt(&key, account, id, build_operation, record))
+                .await;
+        }
+        let write = client.write_proved_receipt(&key, account, id, build_operation, record);
+        let (acknowledgment, proof) = write.await?;
+        block_proof = Some(proof);
+        Ok(acknowledgment)
     })
     .await?;
-    let status = report_acknowledgment(&acknowledgment, output);
-    if let Some(path) = proof_path.filter(|_| status == ExitStatus::Success)
-        && let Err(error) = save_proof(
-            &client,
-            arguments.receipt,
-            &acknowledgment,
-            &path,
-            interruption,
-        )
-        .await
-    {
-        print_diagnostic(format_args!(
-            "error: the request committed, but its proof was not saved; use `prove`: {error:#}"
-        ));
-        return Ok(ExitStatus::Unavailable);
+    if acknowledgment.result.outcome != Outcome::Committed {
+        return Ok(report_acknowledgment(&acknowledgment, output));
     }
-    Ok(status)
+    let block_time = paths.block.zip(block_proof).map(|(path, proof)| {
+        let VerifiedBlockProof { proof, nonce } = proof?;
+        write_checked_json(&path, &proof, &check_state_proof)?;
+        anyhow::Ok(BlockTime::new(&[proof], nonce))
+    });
+    let block_time = block_time.transpose();
+    let report = WriteReport {
+        block_proof: block_time.as_ref().ok().copied().flatten(),
+        ..WriteReport::new(&acknowledgment, 0)
+    };
+    print_write_report(&report, &[], output);
+    let mut results = vec![block_time.map(drop)];
+    if let Some(path) = &paths.checkpoint {
+        results.push(save_proof(&client, id, &acknowledgment, path, interruption).await);
+    }
+    let Some(error) = results.into_iter().find_map(Result::err) else {
+        return Ok(ExitStatus::Success);
+    };
+    print_diagnostic(format_args!(
+        "error: the request committed, but its proof was not saved; use `prove`: {error:#}"
+    ));
+    Ok(ExitStatus::Unavailable)
 }
 
 async fn save_proof(
@@ -179,7 +221,15 @@ pub fn report_outcome(
     output: Output,
 ) -> ExitStatus {
     let report = WriteReport::new(acknowledgment, new_quantities.len());
-    let result = acknowledgment.result;
+    print_write_report(&report, new_quantities, output)
+}
+
+fn print_write_report(
+    report: &WriteReport,
+    new_quantities: &[String],
+    output: Output,
+) -> ExitStatus {
+    let result = report.acknowledgment.result;
     let (status, verdict) = match result.outcome {
         Outcome::Committed => (ExitStatus::Success, "committed".to_owned()),
         outcome => (
@@ -206,6 +256,9 @@ pub fn report_outcome(
     }
     if let Some(account) = &report.checksummed_account {
         text += &format!("\naccount {account}");
+    }
+    if let Some(time) = report.block_proof {
+        text += &format!("\nblock proof at height {}", time.height);
     }
     output.print_result(&json!(report), text);
     status

@@ -2,7 +2,8 @@
 
 use serde_json::{Value, json};
 
-use crate::harness::Workspace;
+use crate::harness::{TestCluster, Workspace};
+use vidalia_devnet::ClusterPlan;
 
 const VECTORS: &str = include_str!("../../../../packages/vectors/blocks.json");
 
@@ -82,4 +83,98 @@ fn verify_saved_block_proof_only_with_its_nonce_or_height() {
         );
     }
     verify_text(&get_proof("as_checkpoint"), &nonce, 2);
+}
+
+#[tokio::test]
+async fn write_with_block_proof_and_check_collateral_by_nonce() {
+    let cluster = TestCluster::start().await;
+    let (workspace, key) = (&cluster.workspace, cluster.registry.group_public_key);
+    let verify_file = |arguments: &str, expected_status| {
+        workspace.check_command(
+            &format!("verify {arguments} --group-key {key} --receipt 7"),
+            expected_status,
+        )
+    };
+    let write = workspace.check_write(
+        7,
+        "transfer --receipt 7 --to 8 --block-proof b --proof c",
+        0,
+    );
+    let height = &write["block_proof"]["height"];
+    verify_file(&format!("b --holder 8 --height {height}"), 0);
+    verify_file("b --holder 8", 2);
+    assert_eq!(verify_file("c --holder 8", 0)["kind"], "receipt");
+    workspace.check_write(7, "transfer --receipt 7 --to 9 --block-proof rejected", 1);
+    assert!(!workspace.get_path("rejected").exists());
+    for options in ["--block-proof key", "--block-proof b --proof ./b"] {
+        workspace.check_write(8, &format!("pledge --receipt 7 --to 9 {options}"), 2);
+    }
+    let write = workspace.check_write(8, "pledge --receipt 7 --to 20 --block-proof b", 0);
+    verify_file(
+        &format!("b --pledgee 20 --height {}", write["block_proof"]["height"]),
+        0,
+    );
+
+    let (registry, nonce) = ("--registry net/registry.json", "6e".repeat(32));
+    let prove = format!("prove {registry} --receipt 7 --output b");
+    let report = workspace.check_command(&format!("{prove} --block --nonce {nonce}"), 0);
+    assert_eq!(
+        (&report["nonce"], &report["pledgee"]),
+        (&json!(nonce), &json!(20))
+    );
+    verify_file(&format!("b --pledgee 20 --nonce {nonce}"), 0);
+    assert_ne!(
+        workspace.check_command(&format!("{prove} --block"), 0)["nonce"],
+        nonce
+    );
+    verify_file(&format!("b --nonce {nonce}"), 1);
+    for options in [
+        &format!("--nonce {nonce}"),
+        "--block --period 1",
+        "--block --nonce 6e",
+    ] {
+        workspace.check_command(&format!("{prove} {options}"), 2);
+    }
+    let collateral = format!("collateral {registry} --block --pledgee 20 --receipt 7");
+    assert_eq!(
+        workspace.check_command(&collateral, 0)["collateral_count"],
+        1
+    );
+    workspace.check_failure(&format!("{collateral} 999999"), 1, "999999 does not exist");
+    workspace.check_write(20, "release --receipt 7", 0);
+    assert_eq!(
+        workspace.check_command(&collateral, 1)["problems"][0]["code"],
+        "wrong_pledgee"
+    );
+}
+
+#[tokio::test]
+async fn save_collateral_check_of_several_block_proofs() {
+    let plan = ClusterPlan {
+        receipts: Some(600),
+        ..ClusterPlan::default()
+    };
+    let cluster = TestCluster::start_with_plan(plan, |_| {}).await;
+    let (workspace, key) = (&cluster.workspace, cluster.registry.group_public_key);
+    workspace.check_write(0, "pledge --receipt 550 --to 20", 0);
+    let ids = Vec::from_iter((0..600).rev().chain([5]).map(|id| id.to_string())).join(" ");
+    let arguments = format!(
+        "collateral --registry net/registry.json --block --output list --pledgee 20 --receipt {ids}"
+    );
+    let report = workspace.check_command(&arguments, 1);
+    let problem_count = report["problems"].as_array().unwrap().len();
+    assert_eq!(
+        (problem_count, &report["collateral_count"]),
+        (599, &json!(1))
+    );
+    let verify = format!(
+        "verify list --group-key {key} --nonce {}",
+        report["nonce"].as_str().unwrap()
+    );
+    assert_eq!(
+        workspace.check_command(&verify, 0)["receipts"][550]["pledgee"],
+        20
+    );
+    workspace.check_command(&format!("{verify} --receipt 550 --pledgee 20"), 0);
+    workspace.check_command(&format!("{verify} --pledgee 20"), 1);
 }

@@ -35,4 +35,8 @@ async fn transfer_pledge_and_release_with_proofs() {
 fn run_demo_to_verified_proof() {
     let result = Workspace::create().check_command("demo", 0);
     assert_eq!(result["proof"]["receipt"]["holder"], 42);
+    assert_eq!(
+        result["block_proof"]["pages"][0]["receipts"][0]["holder"],
+        42
+    );
 }

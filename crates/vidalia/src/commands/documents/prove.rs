@@ -1,6 +1,6 @@
 //! `prove` and `collateral`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use vidalia_cli::{
     failure::{CommandResult, ExitStatus},
@@ -8,8 +8,14 @@ use vidalia_cli::{
 };
 use vidalia_client::ProofTarget;
 use vidalia_system::files::write_checked_json;
-use vidalia_types::{AccountId, Period, ReceiptId};
-use vidalia_workflows::{document_reports::CheckpointReport, reports::CollateralReport};
+use vidalia_types::{AccountId, Nonce, Period, ReceiptId};
+use vidalia_verify::BlockProof;
+use vidalia_workflows::{
+    block_proofs::{LiveProofs, prove_live_receipts},
+    claim::Claim,
+    document_reports::{BlockReport, CheckpointReport},
+    reports::CollateralReport,
+};
 
 use super::{
     files::{check_state_proof, write_compact_json},
@@ -29,8 +35,21 @@ pub struct ProveArguments {
     output: PathBuf,
     /// Prove against this recent period [default: the current one, so that the proof includes
     /// every request that has been acknowledged]
-    #[arg(long, value_name = "P")]
+    #[arg(long, value_name = "P", conflicts_with = "block")]
     period: Option<Period>,
+    #[command(flatten)]
+    block_options: BlockArguments,
+}
+
+#[derive(Debug, clap::Args)]
+struct BlockArguments {
+    /// Prove against a new block, which is sooner than a checkpoint and needs no clock
+    #[arg(long)]
+    block: bool,
+    /// The 32 random bytes on which that block depends, such as those of the party that will verify
+    /// the proof [default: new ones]
+    #[arg(long, value_name = "HEX", requires = "block")]
+    nonce: Option<Nonce>,
 }
 
 #[derive(Debug, clap::Args)]
@@ -46,10 +65,24 @@ pub struct CollateralArguments {
     /// Write the proof of the receipts and their sites to this file
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
+    #[command(flatten)]
+    block_options: BlockArguments,
 }
 
 pub async fn prove_receipt(arguments: ProveArguments, output: Output) -> CommandResult {
     let client = arguments.registry.create_client()?;
+    if let BlockArguments { block: true, nonce } = arguments.block_options {
+        let LiveProofs { proofs, nonce } =
+            prove_live_receipts(&client, &[arguments.receipt], nonce).await?;
+        write_checked_json(&arguments.output, &proofs[0], &check_state_proof)?;
+        let claim = Claim {
+            receipt: Some(arguments.receipt),
+            nonce: Some(nonce),
+            ..Claim::default()
+        };
+        BlockReport::new(&proofs, &claim).print_after_write(Some(&arguments.output), output);
+        return Ok(ExitStatus::Success);
+    }
     let target = arguments
         .period
         .map_or(ProofTarget::Current, ProofTarget::Period);
@@ -60,18 +93,41 @@ pub async fn prove_receipt(arguments: ProveArguments, output: Output) -> Command
 }
 
 pub async fn check_collateral(arguments: CollateralArguments, output: Output) -> CommandResult {
-    let client = arguments.registry.create_client()?;
-    let proof = client
-        .fetch_batch_proof(&arguments.receipts, ProofTarget::Current)
-        .await?;
-    if let Some(path) = &arguments.output {
+    let (client, pledgee) = (arguments.registry.create_client()?, arguments.pledgee);
+    let (ids, path) = (&arguments.receipts, arguments.output.as_deref());
+    if let BlockArguments { block: true, nonce } = arguments.block_options {
+        let LiveProofs { proofs, nonce } = prove_live_receipts(&client, ids, nonce).await?;
+        match (path, &proofs[..]) {
+            (None, _) => {}
+            (Some(path), [proof]) => write_compact_json(path, proof, &check_state_proof)?,
+            (Some(path), _) => write_compact_json(path, &proofs, &check_state_proof)?,
+        }
+        let claim = Claim {
+            pledgee: Some(pledgee),
+            nonce: Some(nonce),
+            ..Claim::default()
+        };
+        let holdings = proofs.iter().flat_map(BlockProof::iterate_holdings);
+        let report = CollateralReport::new(BlockReport::new(&proofs, &claim), holdings, pledgee);
+        return Ok(print_verdict(&report, path, output));
+    }
+    let proof = client.fetch_batch_proof(ids, ProofTarget::Current).await?;
+    if let Some(path) = path {
         write_compact_json(path, &proof, &check_state_proof)?;
     }
-    let receipts = CheckpointReport::from_batch_proof(&proof, Some(arguments.pledgee));
-    let report = CollateralReport::new(receipts, proof.iterate_holdings(), arguments.pledgee);
-    report.print_after_write(arguments.output.as_deref(), output);
-    Ok(match report.is_collateral {
+    let receipts = CheckpointReport::from_batch_proof(&proof, Some(pledgee));
+    let report = CollateralReport::new(receipts, proof.iterate_holdings(), pledgee);
+    Ok(print_verdict(&report, path, output))
+}
+
+fn print_verdict(
+    report: &CollateralReport<impl Describe>,
+    path: Option<&Path>,
+    output: Output,
+) -> ExitStatus {
+    report.print_after_write(path, output);
+    match report.is_collateral {
         true => ExitStatus::Success,
         false => ExitStatus::Rejected,
-    })
+    }
 }

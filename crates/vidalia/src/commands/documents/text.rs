@@ -11,10 +11,10 @@ use vidalia_client::get_unix_ms;
 use vidalia_types::{AccountId, Outcome, Period, format_quantity, queries::Change};
 use vidalia_workflows::{
     document_reports::{
-        AccountReport, BlockReport, BlockTime, CheckpointReport, DocumentContent, DocumentReport,
+        AccountReport, BlockReport, CheckpointReport, DocumentContent, DocumentReport,
         PortfolioReport, RequestReport, ResultReport, TitleReport,
     },
-    reports::{BatchReport, CollateralReport, ListedReceipt, ReceiptReport, SiteReport},
+    reports::{BatchReport, BlockTime, CollateralReport, ListedReceipt, ReceiptReport, SiteReport},
 };
 
 /// A report that has a text form beside its JSON form.
