@@ -19,7 +19,7 @@ use vidalia_verify::{NonceProof, NonceTree};
 
 /// Most receipts under one nonce request, and of other reads in one pass. It bounds the time by which
 /// readers occupy the execution queue. The reads beyond it get a later block.
-const MAX_PINNED_RECEIPTS: usize = 4_096;
+pub(crate) const MAX_PINNED_RECEIPTS: usize = 4_096;
 /// Least time between two nonce requests, which bounds what readers add to the log.
 const MIN_NONCE_INTERVAL_MS: u64 = 50;
 

@@ -1,5 +1,8 @@
 //! Runs the ledger in jobs: replays the local log, then executes committed blocks.
 
+#[cfg(test)]
+mod tests;
+
 use std::{collections::VecDeque, sync::Arc};
 
 use vidalia_ledger::{Ledger, LedgerResult};
@@ -156,13 +159,8 @@ impl Executor {
         let blocks: Vec<_> = self.queue.drain(..count).collect();
         let (admission, own_lane) = self.admission.clone();
         Some(Job::new(Queue::Execute, "execute_blocks", move || {
-            let (reader, mut has_pinned) = (ledger.get_reader(), false);
-            let mut events = Vec::new();
-            for block in &blocks {
-                has_pinned |= reads.pin_due_reads(&reader);
-                events.push(execute_block(&mut ledger, block)?);
-                reads.record_block();
-            }
+            let events = execute_blocks(&mut ledger, &blocks, &reads)?;
+            let reader = ledger.get_reader();
             for (block, event) in blocks.iter().zip(&events) {
                 if let Event::Executed(record) = event {
                     let timestamp_ms = record.digest.record.timestamp_ms;
@@ -175,7 +173,6 @@ impl Executor {
                     );
                 }
             }
-            events.extend(has_pinned.then_some(Event::ReadsPinned));
             Ok(Execution { ledger, events })
         }))
     }
@@ -187,6 +184,22 @@ impl Executor {
         self.is_creating_view = false;
         (self.ledger.insert(ledger), events)
     }
+}
+
+/// Returns the event of each of `blocks`, and then `ReadsPinned` if reads were due before one.
+fn execute_blocks(
+    ledger: &mut Ledger,
+    blocks: &[CompleteBlock],
+    reads: &BlockReads,
+) -> LedgerResult<Vec<Event>> {
+    let (reader, mut has_pinned, mut events) = (ledger.get_reader(), false, Vec::new());
+    for block in blocks {
+        has_pinned |= reads.pin_due_reads(&reader);
+        events.push(execute_block(ledger, block)?);
+        reads.record_block();
+    }
+    events.extend(has_pinned.then_some(Event::ReadsPinned));
+    Ok(events)
 }
 
 fn execute_block(ledger: &mut Ledger, block: &CompleteBlock) -> LedgerResult<Event> {

@@ -244,6 +244,26 @@ fn limit_rejected_requests_and_their_copies_to_a_hundredth_of_the_share_after_a_
 }
 
 #[test]
+fn add_no_debt_for_the_own_nonce_requests() {
+    let (admission, mut payload) = (create_admission(2 * LANE_CAPACITY), Vec::new());
+    let (_, _, request) = admission.sign_nonce_request(Nonce::default(), 0);
+    (0..1_000).for_each(|_| vidalia_types::append_request(&mut payload, &request));
+    let (registry_id, key) = (RegistryId::default(), derive_test_account_key(AccountId(0)));
+    let position = (Epoch(0), OperatorId(0), 1);
+    let batch = vidalia_consensus::sign_batch(&registry_id, &key, position, payload);
+    let batches = [Arc::new(ParsedBatch::parse(&registry_id, batch).unwrap())];
+    let outcomes = [Some(Outcome::InvalidOperation); 1_000];
+    (0..40)
+        .for_each(|_| admission.record_outcomes(OperatorId(0), 0, &batches, &outcomes, |_| false));
+    let (charge, capacity) = (
+        (Sender::Operator(OperatorId(u16::MAX)), 200),
+        admission.get_capacity(),
+    );
+    let result = (admission.quotas.lock()).check_sender(charge, capacity.backlog_bytes, capacity);
+    assert!(result.is_ok(), "{result:?}");
+}
+
+#[test]
 fn refuse_no_trader_that_loses_half_of_its_races_or_whose_requests_others_repeat() {
     let admission = create_admission(2 * LANE_CAPACITY);
     for _ in 0..100 {

@@ -1,7 +1,14 @@
 //! Block proofs from real operators and mirrors, and the hazards of their freshness.
 
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
+use axum::{Router, body::Bytes, http::Uri};
 use futures_util::future::join_all;
 use reqwest::Method;
 use serde_json::json;
@@ -9,12 +16,13 @@ use vidalia_client::{BlockQuery, Client, ClientOptions, ReadError, get_unix_ms};
 use vidalia_crypto::derive_test_account_key;
 use vidalia_types::{
     AccountId, Acknowledgment, Height, Nonce, Operation, OperatorId, Outcome, ReceiptId, Signer,
-    VersionedReceipt, api::ErrorCode,
+    VersionedReceipt, api::ErrorCode, decode, encode,
 };
 use vidalia_verify::{BlockFreshness, BlockProof, MAX_BLOCK_AGE_MS, VerifyError};
 
-use crate::harness::{
-    Process, RECEIPT_COUNT, TestCluster, send_request, wait_for_success, wait_until,
+use crate::{
+    faulty_operator::{replace_operator, send_binary},
+    harness::{Process, RECEIPT_COUNT, TestCluster, send_request, wait_for_success, wait_until},
 };
 
 const RECEIPT: ReceiptId = ReceiptId(1);
@@ -283,4 +291,67 @@ async fn nest_the_nonces_of_a_mirror_and_share_its_calls() {
         (future.unwrap().status.as_u16(), current.status.as_u16()),
         (404, 200)
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn accept_no_replayed_or_spliced_answer_of_an_operator() {
+    let cluster = TestCluster::start().await;
+    let honest = cluster.create_client();
+    let read_proof = async || {
+        honest
+            .prove_block(&[RECEIPT], BlockQuery::Live)
+            .await
+            .unwrap()
+            .proof
+    };
+    let old = read_proof().await;
+    let block = transfer_receipt(&honest, 1).await.block.record;
+    let forgeries: [fn(BlockProof, BlockProof) -> BlockProof; 4] = [
+        |old, _| old,
+        |old, new| BlockProof {
+            nonce_proof: new.nonce_proof,
+            ..old
+        },
+        |old, new| BlockProof {
+            pages: old.pages,
+            ..new
+        },
+        |old, new| BlockProof {
+            pages: old.pages,
+            state: old.state,
+            ..new
+        },
+    ];
+    for forge_proof in forgeries {
+        let (old, api_url) = (old.clone(), cluster.get_url(OperatorId(0), ""));
+        let call_count = Arc::new(AtomicUsize::new(0));
+        let counter = call_count.clone();
+        let answer = async move |uri: Uri, body: Bytes| {
+            let response = send_binary(Method::POST, format!("{api_url}{uri}"), body.into()).await;
+            let new = decode::<Option<BlockProof>>(&response).ok().flatten();
+            counter.fetch_add(1, Relaxed);
+            encode(&Some(forge_proof(old.clone(), new.unwrap_or(old))))
+        };
+        let registry = replace_operator(&cluster, Router::new().fallback(answer)).await;
+        for query in [BlockQuery::Live, BlockQuery::After(block)] {
+            let client = Client::from_registry(&registry)
+                .unwrap()
+                .with_first_operator(0);
+            let proof = client.prove_block(&[RECEIPT], query).await.unwrap().proof;
+            assert_eq!(get_holder(&proof), 2, "{query:?}");
+        }
+        let is_called = async || (call_count.load(Relaxed) > 0).then_some(());
+        wait_until("the faulty operator has answered", is_called).await;
+        // Without another operator, the read fails.
+        let client = create_single_client(&cluster, &registry.operators[0].api_url);
+        let client = client.with_options(ClientOptions {
+            read_timeout: Duration::from_millis(1_500),
+            ..ClientOptions::default()
+        });
+        let result = client.prove_block(&[RECEIPT], BlockQuery::Live).await;
+        assert!(
+            matches!(result, Err(ReadError::Unavailable { .. })),
+            "{result:?}"
+        );
+    }
 }

@@ -1,5 +1,6 @@
 //! The procedure "Restarting the registry".
 
+mod block_proofs;
 mod cursors;
 
 use std::{fs, ops::Range, path::PathBuf, time::Duration};
