@@ -179,7 +179,7 @@ def test_download_one_page_at_a_time_on_slow_link(
         time.sleep(2.1)
         return 200, document["text"]
 
-    monkeypatch.setattr("vidalia.document_reader._MAX_PAGE_RECEIPTS", 1)
+    monkeypatch.setattr("vidalia.document_reader.MAX_PROOF_RECEIPTS", 1)
     create_client(answer_slowly)._documents._fetch_pages(document["receipts"] * 3, 900_000_000)
     assert min(right - left for left, right in itertools.pairwise(start_times)) > 2
 
@@ -201,7 +201,7 @@ def test_leave_mirror_that_is_behind_schedule(
     clock = SimpleNamespace(monotonic=lambda: elapsed_s[0])
     monkeypatch.setattr("vidalia.document_reader.time", clock)
     client = create_client(build_server("operator", 0), mirrors=(build_server("mirror", 4.5),))
-    monkeypatch.setattr("vidalia.document_reader._MAX_PAGE_RECEIPTS", 1)
+    monkeypatch.setattr("vidalia.document_reader.MAX_PROOF_RECEIPTS", 1)
     client._documents._fetch_pages(document["receipts"] * 40, 900_000_000)
     assert 1 <= servers.count("mirror") <= 12
 
