@@ -6,3 +6,72 @@ On 100 machines the acknowledgment's p99 is 400 ms above its median, loss alone 
 period was 4.2 s late. Only drivers' figures and operators' totals exist, so no stage is known to cause any of these.
 One machine cannot answer: 100 local operators share their cores, and have neither distance nor a cost for each packet.
 The standard cluster is the smallest one on which a quorum, the leader's fan-out and the load are the real ones.
+
+## Method
+
+docs/performance/stages.md has the method. 100 machines of 3 cores, all with IFMA, of which the operator uses 2; five regions with round
+trips of 20 to 80 ms; 1,500-byte packets; 80 million receipts with 64 bytes of terms; six drivers of 6 cores in the middle region.
+*Loss* adds 1% loss, 10 ms of jitter and 200 Mbit/s; scenarios also cap the disk. Each column is one run. Times are ms, as p50; p99.
+
+**The limit** counts only distance, with a central leader and combiner, whose 67th member is 20 ms away (the drivers' operators
+are 12 ms away on average): the client's round trip 24, batch to leader 12, two voting rounds 80, certificate to a quorum 20, shares
+back 20, signature to the owner 12. That is **168 ms** for the typical request with no batching and no computation, and 200 from an outer
+region. With 33 faulty the 67th member is the farthest honest one, at 20 ms from a central leader, so the limit stays; from an outer leader it
+is 40 ms away, and the limit 290 to 360. Batches every 100 ms add 50 at p50 and 99 at p99.
+
+## Before any speed work (b2e7944d)
+
+| | Limit | Healthy, 30,000/s | Healthy, 60,000/s | Loss, 30,000/s | Scenario 9008, 4 to 29 s | 9008, 30 to 59 s |
+|---|---|---|---|---|---|---|
+| Submission to own batch sent | 0 | 60; 148 | 87; 278 | 92; 235 | 250; 567 | 258; 662 |
+| To the proposal | 12 | 82; 174 | 159; 594 | 361; 669 | 560; 1,482 | 598; 999 |
+| To its certificate | 40 | 79; 101 | 99; 201 | 112; 152 | 101; 181 | 116; 233 |
+| To the commit at the leader | 40 | 89; 111 | 110; 260 | 112; 152 | 100; 207 | 116; 233 |
+| To the first block signature | 40 | 100; 198 | 225; 377 | 136; 221 | 259; 828 | 174; 533 |
+| To the signature at the owner | 12 | 17; 60 | 17; 56 | 28; 84 | 33; 302 | 34; 85 |
+| At the operator in all | 144 | 442; 607 | 776; 1,217 | 854; 1,222 | 1,368; 2,666 | 1,332; 2,069 |
+| **Acknowledgment**, median driver | 168 | 488; 836 | 862; 1,614 | 936; 1,515 | 1,303; 2,641 for the whole run | |
+| The same, worst driver | | 638; 2,694 | 942; 1,874 | 963; 1,585 | 1,541; 2,990 | |
+| Checkpoint proof p99; maximum lag, worst driver | | 4,164; 2,102 | 3,341; 736 | 3,244; 858 | 4,908; 2,349 | |
+
+The worst driver of the first run measured its own machine: its send delay was 544 ms at p99, against 25 to 77 on the others. No run had
+an unknown outcome or a violation. The late period of 9008 did not recur on these machines.
+
+When the operators finish each phase of a block, in ms after its proposal; p50; p99 over blocks. The long tail is the last column less the one before.
+
+| An operator | Healthy: half | 90% | The last | 9008, 4 to 29 s, honest: half | 90% | The last |
+|---|---|---|---|---|---|---|
+| Has the proposal | 25; 32 | 47; 54 | 124; 591 | 27; 70 | 50; 94 | 143; 503 |
+| Has its batches | 25; 33 | 46; 60 | 126; 591 | 29; 75 | 54; 166 | 150; 503 |
+| Has sent its vote | 38; 47 | 79; 144 | 162; 634 | 44; 135 | 129; 335 | 153; 620 |
+| Knows the commit | 194; 227 | 215; 249 | 291; 723 | 232; 375 | 253; 418 | 361; 715 |
+| Has sent its share | 219; 265 | 259; 365 | 292; 419 | 272; 464 | 361; 837 | 458; 1,104 |
+| Has the signature | 286; 373 | 296; 388 | 378; 715 | 482; 1,086 | 501; 1,318 | 600; 1,499 |
+
+An operator that already has the signature sends no share, so the last share of a healthy block precedes the last commit.
+
+What the machines did, in cores of 3; the median machine and the one at 90%:
+
+| | Healthy, 30,000/s | 60,000/s | Loss | 9008, 30 to 59 s |
+|---|---|---|---|---|
+| Computing in the operator | 0.76; 0.92 | 1.17; 1.31 | 0.81; 0.94 | 0.99; 1.10 |
+| of which signatures, core and sockets, execution, HTTP (median) | 0.28, 0.20, 0.15, 0.06 | 0.49, 0.20, 0.30, 0.07 | 0.28, 0.20, 0.15, 0.05 | 0.32, 0.20, 0.18, 0.12 |
+| Sending: the rest of the busy time, mostly the tunnel (median) | 0.55 | 0.64 | 0.63 | 0.93 |
+| Waiting for the disk | 0.02; 0.02 | 0.02; 0.02 | 0.02; 0.03 | 0.04; 0.08 |
+| Stolen by the host | 0.29; 0.98 | 0.27; 0.98 | 0.43; 1.36 | 0.25; 0.86 |
+| Idle, waiting for messages and timers | 1.33; 1.68 | 0.74; 1.15 | 1.03; 1.51 | 0.74; 0.96 |
+
+**Why the last ones were last.** The eight operators that sent the last healthy share most often lost 0.7 to 1.9 cores to their host, and the
+first of them also served six times the average load. Stealing freezes a whole machine: the last operator merely *receives* a proposal 77 ms after the 90th, and an
+execution job takes 15 ms at p50 and 126 at p99. Healthy quorums leave these machines out, but their own clients wait: the owner's batch, its way to the leader and the
+signature's way back account for 250 of the 265 ms by which the slowest 1% exceed the median, and the rounds for 5. With 33 faulty they are in every quorum.
+
+**What follows.** The machines mostly wait, so coordination is what has to change.
+
+1. Under loss and faults, 53 to 64% of the median passes *before the proposal*: owners pace their batches at two rounds, and the leader waits for a quorum's
+   reports. The rounds themselves are hardly longer. Our guess that retransmission timeouts slow the rounds was wrong; the defense against them is what costs.
+2. A leader in an outer region costs 88 ms for the two rounds, and one combiner on a machine that can freeze costs the tail.
+3. Computation limits only the peak rate: at 60,000/s execution takes 49 ms for a block, and waits for a core two thirds as long as it runs.
+
+Cost of the series: 127 core-hours, of which 45 were lost to two faults of our scripts. One stopped the founders 12 s after they first signed, before a late
+machine had; the other gave a machine with a slow disk too little time to restore its directory.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Prints a JSON line of this machine's cumulative counters every 0.5 s.
 
-Usage: sample-machine SECONDS. `scripts/stage-report` reads the output.
+Usage: sample_machine.py SECONDS. `report.py` reads the output.
 """
 
 import json
