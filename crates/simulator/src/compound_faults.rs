@@ -174,12 +174,12 @@ fn draw_block_lie(rng: &mut ChaCha8Rng, phase: &[Value]) -> Option<Value> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ApiForgery::{DroppedNonce, OtherNonce, StaleBlock};
+    use crate::ApiForgery;
 
     fn is_block_lie(kind: &FaultKind) -> bool {
         matches!(
             kind,
-            FaultKind::LyingToClients(StaleBlock { .. } | DroppedNonce | OtherNonce)
+            FaultKind::LyingToClients(lie) if ApiForgery::BLOCK_LIES.contains(lie)
         )
     }
 
@@ -187,7 +187,7 @@ mod tests {
     fn draw_each_lie_about_block_proofs() {
         let plans = (0..30).map(|seed| draw_scaled_plan(seed, 100, 60_000));
         let kinds = Vec::from_iter(plans.flat_map(|plan| plan.faults).map(|fault| fault.kind));
-        for forgery in [StaleBlock { age_ms: 0 }, DroppedNonce, OtherNonce] {
+        for forgery in ApiForgery::BLOCK_LIES {
             assert!(
                 kinds.contains(&FaultKind::LyingToClients(forgery)),
                 "{forgery:?}"

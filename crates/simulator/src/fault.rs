@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::Deserialize;
-use vidalia_types::OperatorId;
+use vidalia_types::{OperatorId, hash_value};
 
 /// A set of operators.
 pub type OperatorSet = BTreeSet<OperatorId>;
@@ -301,6 +301,21 @@ pub enum ApiForgery {
     DroppedNonce,
     /// Orders another nonce, and proves its block.
     OtherNonce,
+}
+
+impl ApiForgery {
+    /// The lies that concern only block proofs.
+    pub const BLOCK_LIES: [Self; 3] = [
+        Self::StaleBlock { age_ms: 0 },
+        Self::DroppedNonce,
+        Self::OtherNonce,
+    ];
+
+    /// Returns one of `BLOCK_LIES` for three seeds of five.
+    pub(crate) fn draw_block_lie(seed: u64) -> Option<Self> {
+        let index = hash_value("block lie", &seed).0[0] % 5;
+        Self::BLOCK_LIES.get(usize::from(index)).copied()
+    }
 }
 
 /// What a faulty operator tells peers that catch up.

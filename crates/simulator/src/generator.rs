@@ -11,9 +11,9 @@ use vidalia_sync::catch_up::CatchUpLimits;
 use vidalia_types::{OperatorId, get_fault_limit};
 
 use crate::{
-    CatchUpForgery, Direction, DisturbanceKind, ENDLESS_MS, FaultKind, Forgery, ForgeryMode,
-    FramingMode, LaneMode, LeaderMode, OperatorSet, PowerLossTrigger, Scenario, Setup, StallMode,
-    WithholdingMode,
+    ApiForgery, CatchUpForgery, Direction, DisturbanceKind, ENDLESS_MS, FaultKind, Forgery,
+    ForgeryMode, FramingMode, LaneMode, LeaderMode, OperatorSet, PowerLossTrigger, Scenario, Setup,
+    StallMode, WithholdingMode,
 };
 
 /// Committee sizes, repeated by weight. With 4, 7 and 10, every honest operator is needed.
@@ -33,6 +33,7 @@ impl Scenario {
         let mut scenario = Self::new(seed, operator_count.map_or(setup, Setup::new));
         scenario.includes_key_generation =
             scenario.setup.operator_count <= 7 && rng.random_ratio(1, 100);
+        scenario.block_lie = ApiForgery::draw_block_lie(seed);
         scenario.should_prune_history = rng.random_ratio(1, 3);
         scenario.request_interval_ms = choose_item(&mut rng, &[100, 300, 300, 1_000]);
         scenario.load_ms = choose_item(&mut rng, &[3_000, 5_000, 5_000, 8_000, 16_000]);

@@ -6,6 +6,10 @@ use vidalia_types::{OperatorId, View};
 
 use crate::{CallCounts, STAGE_NAMES};
 
+/// The lifetime of a request, and the time after which its client gives up.
+pub(crate) const EXPIRY_MS: u64 = 20_000;
+pub(crate) const TIMEOUT_MS: u64 = EXPIRY_MS + 2_000;
+
 /// One simulated request. Times count from the start of the load, and durations from `created_ms`.
 #[derive(Clone, Copy, Debug)]
 pub struct RequestSample {
@@ -41,6 +45,8 @@ pub struct LoadReport {
     pub onset_ms: u64,
     pub load_ms: u64,
     pub requests: Vec<RequestSample>,
+    /// The `created_ms` of some requests, each with the time until another client had its block proof.
+    pub block_proofs_ms: Vec<(u64, Option<u64>)>,
     pub blocks: Vec<BlockSample>,
     /// The views that had a proposal during the load.
     pub views: BTreeMap<View, ViewSample>,
@@ -90,6 +96,16 @@ impl LoadReport {
         compute_percentile(
             self.iterate_requests(created_ms)
                 .map(|request| request.proof_ms),
+            percent,
+        )
+    }
+
+    /// Returns a percentile of submit to block proof, in which a missing proof counts as the timeout.
+    pub fn compute_block_proof_ms(&self, created_ms: impl RangeBounds<u64>, percent: usize) -> u64 {
+        let samples =
+            (self.block_proofs_ms.iter()).filter(|(time_ms, _)| created_ms.contains(time_ms));
+        compute_percentile(
+            samples.map(|(_, proof_ms)| proof_ms.unwrap_or(TIMEOUT_MS)),
             percent,
         )
     }
@@ -235,7 +251,10 @@ impl fmt::Display for LoadReport {
         let convert_to_percent = |count: u64| 100 * count / self.requests.len().max(1) as u64;
         write!(
             formatter,
-            "proof p99 {} ms; acknowledgment p50 {}, p99 {}, maximum {} ms; {}/s; commit gap {} ms; lag {} ms; {} view changes, {} honest; {} unknown; calls {}%, refused {}%; {} millicores, {} Mbit/s",
+            "block proof p50 {}, p99 {}, maximum {} ms; proof p99 {} ms; acknowledgment p50 {}, p99 {}, maximum {} ms; {}/s; commit gap {} ms; lag {} ms; {} view changes, {} honest; {} unknown; calls {}%, refused {}%; {} millicores, {} Mbit/s",
+            self.compute_block_proof_ms(.., 50),
+            self.compute_block_proof_ms(.., 99),
+            self.compute_block_proof_ms(.., 100),
             self.compute_proof_ms(.., 99),
             self.compute_acknowledgment_ms(.., 50),
             self.compute_acknowledgment_ms(.., 99),

@@ -3,7 +3,7 @@
 use vidalia_replica::ProtocolLimits;
 use vidalia_types::{OperatorId, ProtocolVersion};
 
-use crate::{Fault, FaultKind, FaultPlan, Hardware, OperatorSet};
+use crate::{ApiForgery, Fault, FaultKind, FaultPlan, Hardware, OperatorSet};
 
 /// The founding of a simulated registry. Runs with equal setups share their initial disks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -114,6 +114,8 @@ pub struct Scenario {
     pub hardware: Option<Hardware>,
     /// At most `f` operators. Only they lie, lose their disks or stay down.
     pub faulty: OperatorSet,
+    /// What they tell readers of block proofs. Unlike a fault of `plan`, it exempts them from no check.
+    pub block_lie: Option<ApiForgery>,
     pub plan: FaultPlan,
     pub disturbances: Vec<Disturbance>,
     /// Mean time between two client requests.
@@ -134,6 +136,7 @@ impl Scenario {
             limits: ProtocolLimits::default(),
             hardware: None,
             faulty: OperatorSet::new(),
+            block_lie: None,
             plan: FaultPlan::default(),
             disturbances: Vec::new(),
             request_interval_ms: 200,

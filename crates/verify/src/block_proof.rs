@@ -74,7 +74,8 @@ impl BlockFreshness {
         }
     }
 
-    fn check_proof(self, proof: &BlockProof) -> Result<(), VerifyError> {
+    /// Checks only this rule. [`Verifier::verify_block_proof`] also checks that `proof` is authentic.
+    pub fn check_proof(self, proof: &BlockProof) -> Result<(), VerifyError> {
         let (height, timestamp_ms) = (proof.block.record.height, proof.block.record.timestamp_ms);
         match self {
             Self::Nonce(nonce) => (proof.nonce_proof.as_ref())

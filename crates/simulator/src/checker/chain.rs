@@ -6,8 +6,8 @@ use vidalia_checkpoint::Subject;
 use vidalia_crypto::verify_signature;
 use vidalia_storage::LogReader;
 use vidalia_types::{
-    BlockDigest, Height, Outcome, ParsedBatch, Period, REQUEST_NAMESPACE, RegistryId, RequestBody,
-    RequestId, RestartDocument, StateRoot, TestState,
+    BlockDigest, BlockRecord, Height, Outcome, ParsedBatch, Period, REQUEST_NAMESPACE, RegistryId,
+    RequestBody, RequestId, RestartDocument, StateRoot, TestState,
 };
 
 use super::ledger_model::LedgerModel;
@@ -36,6 +36,18 @@ impl Chain {
 
     pub fn is_period_excluded(&self, period: Period) -> bool {
         (self.restarts.iter()).any(|restart| restart.excluded_periods.contains(&period))
+    }
+
+    pub fn is_block_lost(&self, block: &BlockRecord) -> bool {
+        let period = Period::from_timestamp(block.timestamp_ms);
+        (self.restarts.iter()).any(|restart| {
+            restart.excluded_periods.contains(&period)
+                && (restart.base_height.get_next()..=restart.lost_height).contains(&block.height)
+                && self
+                    .digests
+                    .get(&block.height)
+                    .is_none_or(|digest| digest.record != *block)
+        })
     }
 
     /// Records `digest`; another one at its height breaks `property`.

@@ -1,5 +1,6 @@
 //! Checkers of the five promises. They see what operators send and serve, never their memory.
 
+mod block_proofs;
 mod chain;
 mod commits;
 mod freshness;
@@ -18,10 +19,12 @@ use vidalia_replica::{Frontend, Message};
 use vidalia_storage::BlockLog;
 use vidalia_types::{
     Acknowledgment, BlockDigest, BlsSignature, Checkpoint, Committee, Genesis, Height, OperatorId,
-    Outcome, Period, ReceiptId, ReceiptProof, RegistryId, RequestBody, RequestId, RestartDocument,
+    Outcome, Period, Receipt, ReceiptId, ReceiptProof, RegistryId, RequestBody, RequestId,
+    RestartDocument,
 };
 use vidalia_verify::{
-    Expectation, Freshness, GroupKey, VerifyError, verify_acknowledgment, verify_receipt_proof,
+    BlockProof, Expectation, Freshness, GroupKey, VerifyError, verify_acknowledgment,
+    verify_receipt_proof,
 };
 
 pub use self::violation::{Property, Violation};
@@ -61,6 +64,7 @@ pub(crate) struct Checker {
     acknowledgments: BTreeMap<RequestId, Acknowledgment>,
     pub acknowledged_heights: AcknowledgedHeights,
     proofs: Vec<ReceiptProof>,
+    pub block_proofs: Vec<BlockProof>,
     /// The last height of each process that has been compared.
     compared_heights: BTreeMap<OperatorId, Height>,
 }
@@ -103,6 +107,7 @@ impl Checker {
             acknowledgments: BTreeMap::new(),
             acknowledged_heights: AcknowledgedHeights::default(),
             proofs: Vec::new(),
+            block_proofs: Vec::new(),
             compared_heights: BTreeMap::new(),
         }
     }
@@ -158,6 +163,8 @@ impl Checker {
             self.acknowledgments
                 .retain(|_, acknowledgment| !is_lost(acknowledgment.block.record.height));
             self.proofs.retain(|proof| !is_lost(proof.state.height));
+            self.block_proofs
+                .retain(|proof| !is_lost(proof.state.height));
             self.statements
                 .first_shares
                 .retain(|subject, _| !matches!(subject, Subject::Height(height) if *height > base));
@@ -408,9 +415,18 @@ impl Checker {
         Ok(())
     }
 
+    fn iterate_proved_receipts(&self) -> impl Iterator<Item = (&Receipt, Height)> {
+        let in_blocks = self.block_proofs.iter().flat_map(|proof| {
+            (proof.iterate_holdings()).map(|holding| (holding.receipt, proof.state.height))
+        });
+        (self.proofs.iter())
+            .map(|proof| (&proof.receipt, proof.state.height))
+            .chain(in_blocks)
+    }
+
     /// Returns whether the model has executed every block that a client has seen.
     pub fn is_model_complete(&self) -> bool {
-        let proved = self.proofs.iter().map(|proof| proof.state.height);
+        let proved = self.iterate_proved_receipts().map(|(_, height)| height);
         self.chain.model_height >= proved.fold(self.get_acknowledged_height(), Height::max)
     }
 
@@ -427,10 +443,10 @@ impl Checker {
                 || format!("the {:?} result of request {id}", result.outcome),
             )?;
         }
-        for ReceiptProof { state, receipt, .. } in &self.proofs {
-            let expected = self.chain.model.get_holding(receipt.id, state.height);
+        for (receipt, height) in self.iterate_proved_receipts() {
+            let expected = self.chain.model.get_holding(receipt.id, height);
             Property::Promise4.require_equal(expected, Some(Holding::from(receipt)), || {
-                format!("receipt {} at height {}", receipt.id, state.height)
+                format!("receipt {} at height {height}", receipt.id)
             })?;
         }
         for Checkpoint { period, root, .. } in self.checkpoints.values() {

@@ -2,11 +2,19 @@
 
 use std::{collections::BTreeMap, rc::Rc};
 
-use vidalia_client::failover::{Attempts, Pool};
-use vidalia_types::{Acknowledgment, Period, RequestId};
+use rand_chacha::ChaCha8Rng;
+use vidalia_client::failover::{Attempts, Pool, WRITE_WAIT_MS};
+use vidalia_replica::BlockRead;
+use vidalia_types::{Acknowledgment, BlockRecord, Nonce, Period, ReceiptId, RequestId};
+use vidalia_verify::BlockProof;
 
 use super::events::CallKey;
 use crate::OperatorSet;
+
+/// Time after which a client ends a call without an answer.
+pub(super) const CALL_TIMEOUT_MS: u64 = WRITE_WAIT_MS + 2_000;
+/// Time for which a block may stay unsigned before an operator with a waiting call asks for shares.
+pub(super) const SIGNATURE_REQUEST_DELAY_MS: u64 = 300;
 
 pub(super) struct Client {
     pub pool: Pool,
@@ -21,6 +29,17 @@ pub(super) struct Request {
     pub bytes: Rc<[u8]>,
     pub created_ms: u64,
     pub expires_at_ms: u64,
+    pub proof_plan: Option<ProofPlan>,
+}
+
+/// How the client of a write obtains its block proof.
+#[derive(Clone, Copy)]
+pub(super) struct ProofPlan {
+    pub receipt: ReceiptId,
+    /// Whether it asks for the proof together with the acknowledgment.
+    pub is_combined: bool,
+    /// Time from the acknowledgment to a read by height.
+    pub delay_ms: u64,
 }
 
 /// A request that waits for its acknowledgment.
@@ -39,6 +58,19 @@ pub(super) struct OpenCall {
     pub is_admitted: bool,
     /// When the operator asks for the signature of the request's block.
     pub signature_due_ms: Option<u64>,
+    pub read: Option<BlockRead>,
+}
+
+impl OpenCall {
+    pub fn new(arrival_ms: u64, boot_count: u64) -> Self {
+        Self {
+            arrival_ms,
+            boot_count,
+            is_admitted: false,
+            signature_due_ms: None,
+            read: None,
+        }
+    }
 }
 
 /// Counts of the calls of all clients.
@@ -97,4 +129,50 @@ pub(super) struct LiveFetch {
     pub period: Period,
     /// The part of `followed_step_ms` that the clock lacked at `start_ms`.
     pub unknown_step_ms: u64,
+}
+
+/// What a client needs a block proof of.
+#[derive(Clone, Copy)]
+pub(super) struct BlockTarget {
+    pub receipt: ReceiptId,
+    /// The block of the acknowledgment that the read follows.
+    pub known_block: Option<BlockRecord>,
+    /// When that write was created, or else the read.
+    pub created_ms: u64,
+}
+
+/// The calls for one nonce, or for one minimum height.
+pub(super) struct BlockExchange {
+    pub target: BlockTarget,
+    pub nonce: Option<Nonce>,
+    pub start_ms: u64,
+    /// An index into `BlockReaders::pools`.
+    pub pool: usize,
+    pub attempts: Attempts,
+    /// The time of the one `ReadEvent::Poll` that is not stale.
+    pub next_poll_ms: u64,
+}
+
+/// A block proof that its client has accepted.
+pub(super) struct BlockReadResult {
+    pub target: BlockTarget,
+    /// When the client drew its nonce.
+    pub nonce_ms: Option<u64>,
+    pub verified_ms: u64,
+    pub proof: Box<BlockProof>,
+}
+
+/// The readers of block proofs. They share no random draw and no client with the writers.
+pub(super) struct BlockReaders {
+    pub rng: ChaCha8Rng,
+    /// Each has one operator for each machine that existed at its creation.
+    pub pools: Vec<Pool>,
+    /// The index of the long-lived pool, and its number of machines.
+    pub shared_pool: Option<(usize, usize)>,
+    pub pending: BTreeMap<u64, BlockExchange>,
+    pub exchange_count: u64,
+    pub calls: BTreeMap<CallKey, OpenCall>,
+    pub served_proofs: BTreeMap<ReceiptId, Vec<BlockProof>>,
+    /// The proofs that the checker has not seen yet.
+    pub results: Vec<BlockReadResult>,
 }

@@ -55,8 +55,9 @@ impl Cluster<'_> {
         Ok(results[0].is_ok())
     }
 
-    /// Returns an operation that is valid in the model's latest state, except for one in ten.
-    fn choose_operation(&mut self) -> (AccountId, Operation) {
+    /// Returns an operation that is valid in the model's latest state, except for one in ten, and the
+    /// receipt that it changes, or any for an issuance.
+    fn choose_operation(&mut self) -> ((AccountId, Operation), ReceiptId) {
         let (model, rng) = (self.checker.get_model(), &mut self.rng);
         let to = AccountId(rng.random_range(0..TEST_STATE.account_count));
         let id = ReceiptId(rng.random_range(0..model.get_receipt_count()));
@@ -67,7 +68,7 @@ impl Cluster<'_> {
             id,
             version: holding.version,
         };
-        match (rng.random_range(0..10), holding.pledgee) {
+        let operation = match (rng.random_range(0..10), holding.pledgee) {
             (0, _) => (to, Operation::Transfer { receipt, to }),
             (1 | 2, _) => {
                 let issuance = Issuance {
@@ -87,7 +88,8 @@ impl Cluster<'_> {
                 (holding.holder, Operation::Pledge { receipt, to })
             }
             (_, None) => (holding.holder, Operation::Transfer { receipt, to }),
-        }
+        };
+        (operation, id)
     }
 
     /// Submits a request that only its own lane can carry to each operator that must recover.
@@ -125,17 +127,19 @@ impl Cluster<'_> {
             bytes: bytes.into(),
             created_ms,
             expires_at_ms: created_ms + lifetime_ms,
+            proof_plan: None,
         }
     }
 
     fn create_request(&mut self, only_operator: Option<OperatorId>) -> Result<(), Violation> {
-        let operation = self.choose_operation();
-        let request = self.sign_operation(operation, self.queue.now_ms, EXPIRY_MS);
+        let (operation, receipt) = self.choose_operation();
+        let mut request = self.sign_operation(operation, self.queue.now_ms, EXPIRY_MS);
         if let Some(operator) = only_operator {
             let client = self.create_client(vec![operator.0.into()]);
             self.start_write(client, request, None);
             return Ok(());
         }
+        request.proof_plan = self.readers.draw_plan(receipt);
         // A copy reaches a second lane.
         if self.rng.random_ratio(1, 8) {
             let index = self.rng.random_range(0..self.machines.len());
@@ -222,7 +226,7 @@ impl Cluster<'_> {
         if self.rng.random_ratio(1, 4) {
             self.fetch_proof()?;
         }
-        Ok(())
+        self.advance_readers(is_loading)
     }
 
     /// Without outages, neither an honest operator nor the failover policy may take long.
@@ -248,7 +252,7 @@ impl Cluster<'_> {
                 return Err(Property::Recovery.build_violation(detail));
             }
         }
-        Ok(())
+        self.check_read_deadlines()
     }
 
     pub(super) fn describe_write(&self, write: &Write) -> String {
@@ -316,7 +320,7 @@ impl Cluster<'_> {
         Ok(())
     }
 
-    /// Returns a request that has executed, or still can, and has no acknowledgment; or a signed
+    /// Returns a request that has executed, or still can, and has no acknowledgment; a late read; or a signed
     /// checkpoint that none of `operators` holds.
     pub(crate) fn find_missing_answer(&self, operators: &OperatorSet) -> Option<String> {
         let is_due = |write: &&Write| {
@@ -325,6 +329,9 @@ impl Cluster<'_> {
         };
         if let Some(write) = self.writes.pending.values().find(is_due) {
             return Some(self.describe_write(write));
+        }
+        if let Some(read) = self.find_late_read(MAX_FAILOVER_ACKNOWLEDGMENT_MS) {
+            return Some(read);
         }
         if !self.checker.is_model_complete() {
             return Some("no honest operator serves a committed block".to_owned());

@@ -8,6 +8,7 @@ use std::{
 use vidalia_client::failover::CallResult;
 use vidalia_replica::Completion;
 use vidalia_types::{Acknowledgment, Channel, Job, OperatorId};
+use vidalia_verify::BlockProof;
 
 /// Something that happens at one machine.
 pub(super) enum MachineEvent {
@@ -34,6 +35,7 @@ pub(super) enum Event {
     StartDisturbance(usize),
     EndDisturbance(usize),
     Write(WriteEvent),
+    Read(ReadEvent),
     /// A copy of a request arrives, whose sender does not wait for the answer.
     Submit {
         index: usize,
@@ -83,7 +85,7 @@ pub struct LinkKey {
     pub(crate) channel: Channel,
 }
 
-/// The machine that is called, the write, and the operator's index in the client's pool.
+/// The machine that is called, the write or read, and the operator's index in the client's pool.
 pub(super) type CallKey = (usize, u64, usize);
 
 pub(super) enum WriteEvent {
@@ -91,5 +93,21 @@ pub(super) enum WriteEvent {
     Call(CallKey),
     Head(CallKey),
     Failure(CallKey, CallResult),
-    Acknowledgment(CallKey, Box<Acknowledgment>),
+    Acknowledgment(CallKey, Box<Acknowledgment>, Option<Box<BlockProof>>),
+}
+
+/// A step of a read of a block proof.
+pub(super) enum ReadEvent {
+    Poll(u64),
+    Call(CallKey),
+    Head(CallKey),
+    Answer(CallKey, BlockAnswer),
+}
+
+pub(super) enum BlockAnswer {
+    Proof(Box<BlockProof>),
+    /// No such block was signed in time.
+    NotSigned,
+    Refused,
+    Failed,
 }

@@ -4,7 +4,7 @@ use rand::{RngExt, seq::IteratorRandom};
 use vidalia_types::OperatorId;
 
 use super::{Cluster, divergence::alter_log, events::Event, machine::Machine};
-use crate::{DisturbanceKind, FaultKind, OperatorSet, PowerLossTrigger, Violation};
+use crate::{ApiForgery, DisturbanceKind, FaultKind, OperatorSet, PowerLossTrigger, Violation};
 
 impl Cluster<'_> {
     /// Schedules every fault of the scenario, counting from now.
@@ -61,8 +61,9 @@ impl Cluster<'_> {
     pub(super) fn start_fault(&mut self, fault_index: usize) {
         let fault = &self.scenario.plan.faults[fault_index];
         tracing::warn!(?fault, "fault starts");
-        if let FaultKind::LyingToClients(_) = fault.kind {
-            // Whatever the lie, the client gets no acknowledgment from such an operator.
+        if matches!(fault.kind, FaultKind::LyingToClients(lie) if !ApiForgery::BLOCK_LIES.contains(&lie))
+        {
+            // Whatever the other lie, the client gets no acknowledgment from such an operator.
             let operators = fault.operators.iter().filter(|_| self.resources.is_some());
             self.writes.dropping_operators.extend(operators);
         }

@@ -15,11 +15,17 @@ use vidalia_types::{
     get_fault_limit,
 };
 
-use super::{Cluster, Delivery, TICK_INTERVAL_MS, events::Event, image::LOAD_TEST_STATE};
+use super::{
+    Cluster, Delivery, TICK_INTERVAL_MS, client_state::ProofPlan, events::Event,
+    image::LOAD_TEST_STATE,
+};
 use crate::{
     BlockSample, FaultKind, LoadFault, LoadReport, LoadTest, OperatorSet, RequestSample, Scenario,
     Setup, SimulationError, ViewSample, Violation, WithholdingMode,
-    compound_faults::draw_scaled_plan, hardware::REFERENCE_OPERATOR_COUNT, stages::StageTrace,
+    compound_faults::draw_scaled_plan,
+    hardware::REFERENCE_OPERATOR_COUNT,
+    load_report::{EXPIRY_MS, TIMEOUT_MS},
+    stages::StageTrace,
 };
 
 const BURST_CYCLE_MS: u64 = 20_000;
@@ -28,10 +34,10 @@ const MAX_SNAPSHOT_DELAY_MS: u64 = 15_000;
 const SNAPSHOT_DURATION_MS: u64 = 40_000;
 /// The blocks for which each operator of a `LoadFault::RequestFlood` asks in one tick.
 const FLOOD_BLOCK_COUNT: u64 = 8;
-const EXPIRY_MS: u64 = 20_000;
-const TIMEOUT_MS: u64 = EXPIRY_MS + 2_000;
 /// The mean round trip, in which a client fetches a proof.
 const PROOF_FETCH_MS: u64 = 35;
+/// More reads would overstate the cost of their nonces, each of which weighs as much as a request.
+const REQUESTS_PER_BLOCK_PROOF: u64 = 5;
 
 struct LoadRun<'a> {
     test: &'a LoadTest,
@@ -218,6 +224,7 @@ impl LoadRun<'_> {
             self.cluster.run_until_tick()?;
             self.record_blocks();
             self.record_requests()?;
+            self.record_block_proofs()?;
             if elapsed_ms < self.test.load_ms {
                 self.record_usage();
                 self.record_state_age();
@@ -242,6 +249,7 @@ impl LoadRun<'_> {
     fn has_every_proof(&self) -> bool {
         let last_period = self.periods.iter().flatten().max();
         self.cluster.writes.pending.is_empty()
+            && self.cluster.readers.pending.is_empty()
             && last_period.is_none_or(|period| self.get_slowest_checkpoint_ms(*period) < u64::MAX)
     }
 
@@ -349,7 +357,7 @@ impl LoadRun<'_> {
                 to: AccountId(cluster.rng.random_range(0..LOAD_TEST_STATE.account_count)),
             };
             let created_ms = cluster.queue.now_ms + cluster.rng.random_range(0..TICK_INTERVAL_MS);
-            let request =
+            let mut request =
                 cluster.sign_operation((holding.holder, operation), created_ms, EXPIRY_MS);
             let copy_count = match test.copy_counts.clone().into_inner() {
                 (min_count, max_count) if min_count == max_count => min_count,
@@ -379,6 +387,17 @@ impl LoadRun<'_> {
                 draw_rank(&mut cluster.rng, test.operator_count).filter(|_| test.has_hot_operators)
             };
             let first_operator = rank.map(|rank| self.hot_operators[rank]);
+            request.proof_plan =
+                (request_index % REQUESTS_PER_BLOCK_PROOF == 0).then_some(ProofPlan {
+                    receipt: id,
+                    is_combined: false,
+                    delay_ms: 0,
+                });
+            if request.proof_plan.is_some() {
+                self.report
+                    .block_proofs_ms
+                    .push((created_ms - self.start_ms, None));
+            }
             cluster.start_write(client, request, first_operator);
         }
     }
@@ -472,6 +491,16 @@ impl LoadRun<'_> {
                 is_unknown: period.is_none(),
                 stages_ms,
             });
+        }
+        Ok(())
+    }
+
+    fn record_block_proofs(&mut self) -> Result<(), Violation> {
+        for (created_ms, verified_ms) in self.cluster.check_block_reads()? {
+            let unproved = (created_ms - self.start_ms, None);
+            let sample =
+                (self.report.block_proofs_ms.iter_mut()).rfind(|sample| **sample == unproved);
+            sample.expect("each read follows a request").1 = Some(verified_ms - created_ms);
         }
         Ok(())
     }

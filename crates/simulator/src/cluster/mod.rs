@@ -1,5 +1,7 @@
 //! One simulation run: warm-up, load with faults, and a healthy phase.
 
+mod block_reads;
+mod block_serving;
 mod client_state;
 mod clients;
 mod divergence;
@@ -46,7 +48,7 @@ pub use self::{
     run::{SimulationError, run_scenario},
 };
 use self::{
-    client_state::Writes,
+    client_state::{BlockReaders, Writes},
     events::{Event, EventQueue},
     filter::MessageFilter,
     image::Image,
@@ -74,6 +76,10 @@ pub struct RunReport {
     pub request_count: u64,
     pub acknowledgment_count: u64,
     pub proof_count: u64,
+    /// Verified block proofs, and those among them by nonce and with an acknowledgment.
+    pub block_proof_count: u64,
+    pub nonce_proof_count: u64,
+    pub combined_proof_count: u64,
     /// The longest time from a request's creation to its acknowledgment, outages included.
     pub max_acknowledgment_ms: u64,
     /// The longest lag of a period to which promise 5 applied, at the slowest honest operator.
@@ -122,6 +128,7 @@ pub struct Cluster<'a> {
     is_upgraded: bool,
     live_fetch: Option<client_state::LiveFetch>,
     writes: Writes,
+    readers: BlockReaders,
     /// Cores are polled at multiples of this, which makes a run cheaper if it exceeds 1.
     poll_interval_ms: u64,
     /// Set if the scenario has `hardware`.
@@ -146,6 +153,7 @@ impl<'a> Cluster<'a> {
                 .hardware
                 .map(|hardware| Resources::new(hardware, image.disks.len())),
             writes: Writes::default(),
+            readers: BlockReaders::new(scenario.seed),
             poll_interval_ms: 1,
             scenario,
             plan: Arc::new(scenario.plan.clone()),
@@ -258,6 +266,7 @@ impl<'a> Cluster<'a> {
                 Event::StartDisturbance(index) => self.start_disturbance(index)?,
                 Event::EndDisturbance(index) => self.end_disturbance(index)?,
                 Event::Write(event) => self.handle_write_event(event)?,
+                Event::Read(event) => self.handle_read_event(event)?,
                 Event::Submit { index, bytes } => _ = self.submit_request(index, &bytes)?,
                 Event::SnapshotPart(index) => self.charge_snapshot_part(index),
                 Event::Tick => break,

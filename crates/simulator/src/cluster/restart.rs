@@ -78,6 +78,7 @@ impl Cluster<'_> {
         self.checker.record_restart(&file.document);
         self.expects_future_periods = false;
         if !file.document.excluded_periods.is_empty() {
+            self.readers.cancel_reads(now_ms);
             self.writes.acknowledged.clear();
             for key in Vec::from_iter(self.writes.pending.keys().copied()) {
                 self.writes.remove_write(key, now_ms);

@@ -2,21 +2,17 @@
 
 use rand::RngExt;
 use vidalia_client::failover::{Attempts, CallResult, Plan, Pool, Traffic, WRITE_WAIT_MS};
-use vidalia_replica::{AcknowledgmentLookup, Frontend, Input};
+use vidalia_replica::{AcknowledgmentLookup, BlockSelector, Frontend, Input};
 use vidalia_types::OperatorId;
 
 use super::{
     Cluster,
-    client_state::{Client, OpenCall, Request, Write},
+    client_state::{CALL_TIMEOUT_MS, Client, OpenCall, Request, SIGNATURE_REQUEST_DELAY_MS, Write},
     events::{CallKey, Event, WriteEvent},
     get_delay_ms,
 };
 use crate::Violation;
 
-/// Time after which a client ends a call without an answer.
-const CALL_TIMEOUT_MS: u64 = WRITE_WAIT_MS + 2_000;
-/// Time for which a block may stay unsigned before an operator with a waiting call asks for shares.
-const SIGNATURE_REQUEST_DELAY_MS: u64 = 300;
 const RETRY_AFTER_MS: u64 = 1_000;
 
 impl Cluster<'_> {
@@ -65,10 +61,10 @@ impl Cluster<'_> {
 
     /// Schedules `event` after the one-way delay between the two ends of a call. Consecutive writes
     /// come from different regions.
-    fn transmit_event(&mut self, (machine, key, _): CallKey, event: WriteEvent) {
+    pub(super) fn transmit_event(&mut self, (machine, key, _): CallKey, event: Event) {
         let delay_ms = 1 + get_delay_ms(OperatorId(key as u16), self.machines[machine].operator);
         self.queue
-            .schedule_event(self.queue.now_ms + delay_ms, Event::Write(event));
+            .schedule_event(self.queue.now_ms + delay_ms, event);
     }
 
     fn poll_write(&mut self, key: u64) {
@@ -95,7 +91,7 @@ impl Cluster<'_> {
                 "call"
             );
             self.writes.call_counts.total += 1;
-            self.transmit_event(call, WriteEvent::Call(call));
+            self.transmit_event(call, Event::Write(WriteEvent::Call(call)));
         }
     }
 
@@ -113,12 +109,7 @@ impl Cluster<'_> {
                 }
             }
             WriteEvent::Call(key @ (machine, ..)) => {
-                let call = OpenCall {
-                    arrival_ms: now_ms,
-                    boot_count: self.machines[machine].boot_count,
-                    is_admitted: false,
-                    signature_due_ms: None,
-                };
+                let call = OpenCall::new(now_ms, self.machines[machine].boot_count);
                 self.serve_call(key, call)?;
             }
             WriteEvent::Head((_, key, operator)) => {
@@ -132,11 +123,20 @@ impl Cluster<'_> {
                     self.poll_write(key);
                 }
             }
-            WriteEvent::Acknowledgment((_, key, operator), acknowledgment) => {
+            WriteEvent::Acknowledgment((_, key, operator), acknowledgment, proof) => {
                 if let Some((attempts, pool)) = self.writes.find_policy(key) {
                     attempts.finish_call(pool, now_ms, operator, CallResult::Accepted);
                 }
                 let write = self.writes.remove_write(key, now_ms);
+                if let Some(Write { request, .. }) = &write
+                    && let Some(plan) = request.proof_plan
+                {
+                    self.prove_write(
+                        (plan, request.created_ms),
+                        acknowledgment.block.record,
+                        proof,
+                    );
+                }
                 self.writes
                     .acknowledged
                     .extend(write.map(|write| (write, now_ms, acknowledgment)));
@@ -151,7 +151,8 @@ impl Cluster<'_> {
         let calls = Vec::from_iter(self.writes.calls.extract_if(range, |_, _| true));
         calls
             .into_iter()
-            .try_for_each(|(key, call)| self.serve_call(key, call))
+            .try_for_each(|(key, call)| self.serve_call(key, call))?;
+        self.serve_read_calls(index)
     }
 
     /// Answers `call`, or else stores it.
@@ -169,7 +170,7 @@ impl Cluster<'_> {
             None => None,
         };
         match answer {
-            Some(event) => self.transmit_event(key, event),
+            Some(event) => self.transmit_event(key, Event::Write(event)),
             None => drop(self.writes.calls.insert(key, call)),
         }
         Ok(())
@@ -184,14 +185,23 @@ impl Cluster<'_> {
         let (index, now_ms) = (key.0, self.queue.now_ms);
         let request = self.writes.pending[&key.1].request.clone();
         let lookup = self.find_acknowledgment(frontend, &request.id);
+        let proved_receipt =
+            (request.proof_plan).and_then(|plan| plan.is_combined.then_some(plan.receipt));
         if !call.is_admitted {
             call.is_admitted = self.submit_request(index, &request.bytes)?
                 || !matches!(lookup, AcknowledgmentLookup::Unknown);
-            self.transmit_event(key, WriteEvent::Head(key));
+            self.transmit_event(key, Event::Write(WriteEvent::Head(key)));
+            call.read = proved_receipt.and_then(|receipt| {
+                self.admit_block_read(index, receipt, BlockSelector::Results(vec![request.id]))
+                    .ok()
+            });
         }
         match lookup {
             AcknowledgmentLookup::Ready(acknowledgment) => {
-                return Ok(Some(WriteEvent::Acknowledgment(key, acknowledgment)));
+                let proof = proved_receipt.and_then(|receipt| {
+                    self.finish_block_read((index, frontend), receipt, call.read.as_ref())
+                });
+                return Ok(Some(WriteEvent::Acknowledgment(key, acknowledgment, proof)));
             }
             AcknowledgmentLookup::Unsigned(height) => {
                 let next_due_ms = now_ms + SIGNATURE_REQUEST_DELAY_MS;

@@ -17,8 +17,8 @@ use vidalia_types::{OperatorId, ProtocolVersion, get_fault_limit};
 
 use self::{interruption::Interruption, policy::Policy};
 use crate::{
-    CatchUpForgery, Cluster, Disks, FaultKind, LaneMode, OperatorSet, RunReport, Scenario, Setup,
-    SimulationError, Violation,
+    ApiForgery, CatchUpForgery, Cluster, Disks, FaultKind, LaneMode, OperatorSet, RunReport,
+    Scenario, Setup, SimulationError, Violation,
     generator::{choose_item, draw_limits},
 };
 
@@ -94,6 +94,7 @@ fn draw_scenario(seed: u64, rng: &mut ChaCha8Rng) -> Result<Scenario, Violation>
         request_interval_ms: choose_item(rng, &[100, 300]),
         load_ms: u64::MAX,
         trusts_disks: false,
+        block_lie: ApiForgery::draw_block_lie(seed),
         ..Scenario::new(seed, setup)
     };
     let leaders = Cluster::open(&scenario)?.into_report().initial_leaders;

@@ -2,6 +2,7 @@
 
 mod abandoned_switches;
 mod activation;
+mod block_proofs;
 mod cancelled_switches;
 mod copied_secrets;
 mod corrupt_files;
