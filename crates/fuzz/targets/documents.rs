@@ -12,10 +12,10 @@ use vidalia_book::{FileFormat, parse_book, parse_terms, parse_transfers};
 use vidalia_dealing::{
     DealingContext, DecryptionKey, create_dealing, read_constant_term, verify_dealing,
 };
-use vidalia_types::{Epoch, OperatorId, RegistryId, SiteId, decode, encode};
+use vidalia_types::{Epoch, Nonce, OperatorId, ReceiptId, RegistryId, SiteId, decode, encode};
 use vidalia_verify::{
-    Expectation, Freshness, RequestProof, TitleProof, Verifier, parse_document,
-    parse_large_document,
+    BlockFreshness, BlockProof, Expectation, Freshness, GroupKey, RequestProof, TitleProof,
+    Verifier, parse_document, parse_large_document,
 };
 
 use self::fixture::{
@@ -59,6 +59,21 @@ pub fn build_acknowledgment_target() -> Target {
     build_document_target(registry.build_acknowledgment(2), move |acknowledgment| {
         let id = acknowledgment.result.request_id;
         verifier.verify_acknowledgment(acknowledgment, &id).is_ok()
+    })
+}
+
+/// The original is the shared vector of several receipts by nonce.
+pub fn build_block_proof_target() -> Target {
+    let vectors: serde_json::Value =
+        serde_json::from_str(include_str!("../../../packages/vectors/blocks.json")).unwrap();
+    let (key, document) = (&vectors["group_key"], &vectors["documents"]["by_nonce"]);
+    let key = GroupKey::parse(&serde_json::from_value(key.clone()).unwrap());
+    let verifier = Verifier::new(key.unwrap());
+    let nonce: Nonce = serde_json::from_value(document["nonce"].clone()).unwrap();
+    let ids: Vec<ReceiptId> = serde_json::from_value(document["receipts"].clone()).unwrap();
+    let original = parse_document(document["text"].as_str().unwrap().as_bytes()).unwrap();
+    build_document_target(original, move |proof: &BlockProof| {
+        (verifier.verify_block_proof(proof, &ids, BlockFreshness::Nonce(nonce))).is_ok()
     })
 }
 

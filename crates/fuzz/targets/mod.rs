@@ -45,6 +45,7 @@ pub const TARGETS: &[(&str, TargetBuilder)] = &[
     ("dealings", documents::build_dealing_target),
     ("proofs", documents::build_proof_target),
     ("acknowledgments", documents::build_acknowledgment_target),
+    ("block_proofs", documents::build_block_proof_target),
     ("request_proofs", documents::build_request_proof_target),
     ("titles", documents::build_title_target),
     ("portfolios", documents::build_portfolio_target),
