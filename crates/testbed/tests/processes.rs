@@ -101,6 +101,12 @@ fn report_and_combine_cold_jobs_apart_from_batches() {
 }
 
 #[test]
+fn write_only_the_active_receipts_of_a_registry_with_retired_ones() {
+    let report = Fixture::new().run_cluster("--active-receipts 500 --rate 100 --seconds 2");
+    assert_eq!(report["committed_count"], 200);
+}
+
+#[test]
 fn measure_restart_with_old_and_empty_disk() {
     let fixture = Fixture::new();
     let arguments = format!(

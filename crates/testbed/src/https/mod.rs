@@ -161,9 +161,14 @@ impl Deployment {
         ]
     }
 
-    /// Returns a transfer of each of the first `count` receipts.
+    /// Returns a transfer of each of the first `count` recent receipts, which are all active.
     async fn list_jobs(&self, count: u64) -> Result<Vec<JobRequest>> {
-        let ids = Vec::from_iter((0..count).map(ReceiptId));
+        let first_id = self
+            .cluster
+            .get_layout()
+            .get_test_state()
+            .get_first_recent_id();
+        let ids = Vec::from_iter((first_id..first_id + count).map(ReceiptId));
         let receipts = Client::from_registry(&self.registry)?
             .fetch_unverified_receipts(&ids)
             .await?;

@@ -153,8 +153,7 @@ async fn fetch_registry_state(client: &Client) -> Result<(StateSummary, Registry
     let test_state = (test_state.await.context("cannot reach the registry")?)
         .context("expected a test registry, whose account keys are public")?;
     let size = RegistrySize {
-        receipt_count: test_state.receipt_count,
-        account_count: test_state.account_count,
+        state: test_state,
         operator_count: client.get_operator_count() as u32,
     };
     let proof = client
@@ -182,8 +181,8 @@ async fn build_workload(
         WorkloadSource::Generated(options) => {
             let min_count = options.partition.count;
             ensure!(
-                size.receipt_count >= min_count,
-                "expected at least {min_count} receipts"
+                size.count_recent_receipts(options.partition) > 0,
+                "expected an active receipt for each of {min_count} partitions"
             );
             let generator = block_in_place(|| Generator::new(options, size));
             let states = fetch_initial_states(client, &generator.list_receipts()).await?;

@@ -10,7 +10,7 @@ use vidalia_cli::{failure::UsageError, output::Output};
 use vidalia_system::files::{FileError, write_json};
 use vidalia_types::limits::MAX_OPERATORS;
 
-use crate::workload::generator::{GeneratorOptions, Partition, RegistrySize};
+use crate::workload::generator::{GeneratorOptions, Partition, RegistrySize, build_test_state};
 
 #[derive(clap::Args)]
 pub struct ScenarioArguments {
@@ -21,6 +21,9 @@ pub struct ScenarioArguments {
     /// The receipts of the registry, which must be in their genesis state.
     #[arg(long, value_name = "R")]
     receipts: u64,
+    /// The option with which the registry was founded, if any.
+    #[arg(long, value_name = "N")]
+    active_receipts: Option<u64>,
     #[arg(long, value_name = "A", value_parser = value_parser!(u32).range(2..))]
     accounts: u32,
     /// Writes per second outside bursts, over all partitions.
@@ -44,10 +47,18 @@ pub fn write_scenario(arguments: &ScenarioArguments, output: Output) -> Result<(
     let &ScenarioArguments {
         seed, partition, ..
     } = arguments;
+    let size = RegistrySize {
+        state: build_test_state(
+            arguments.receipts,
+            arguments.accounts,
+            arguments.active_receipts,
+        ),
+        operator_count: arguments.operators,
+    };
     ensure!(
-        partition.count <= arguments.receipts.min(arguments.rate.into()),
+        partition.count <= arguments.rate.into() && size.count_recent_receipts(partition) > 0,
         UsageError(format!(
-            "expected --receipts and --rate of at least {}",
+            "expected --rate of at least {}, and an active receipt for each partition",
             partition.count
         ))
     );
@@ -57,11 +68,6 @@ pub fn write_scenario(arguments: &ScenarioArguments, output: Output) -> Result<(
         duration_ms,
         seed,
         partition,
-    };
-    let size = RegistrySize {
-        receipt_count: arguments.receipts,
-        account_count: arguments.accounts,
-        operator_count: arguments.operators,
     };
     let faults = vidalia_simulator::draw_fault_file(seed, arguments.operators, duration_ms.into());
     write_json(&arguments.faults, &faults)?;

@@ -41,7 +41,7 @@ fn generate_writes(options: GeneratorOptions, size: RegistrySize) -> Workload {
     });
     let generator = Generator::with_times(options, size, times_ms);
     let build_state = |id: ReceiptId| {
-        let holder = AccountId((id.0 % u64::from(size.account_count)) as u32);
+        let holder = AccountId((id.0 % u64::from(size.state.account_count)) as u32);
         (
             id,
             ReceiptState {
@@ -139,7 +139,7 @@ pub fn write_workload(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::workload::{Step, file::parse_workload};
+    use crate::workload::{Step, file::parse_workload, generator::build_test_state};
 
     #[test]
     fn write_bursts_copies_and_reads_that_the_driver_accepts() {
@@ -150,8 +150,7 @@ mod tests {
             partition: "0/1".parse().unwrap(),
         };
         let size = RegistrySize {
-            receipt_count: 100_000,
-            account_count: 100,
+            state: build_test_state(100_000, 100, None),
             operator_count: 100,
         };
         let mut bytes = Vec::new();

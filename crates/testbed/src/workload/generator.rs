@@ -3,11 +3,11 @@
 //! Receipts are drawn first. Signers and versions follow from the state that the registry reports
 //! for them, so any number of loads can run on one cluster, one after the other.
 
-use std::{collections::HashMap, str::FromStr};
+use std::{collections::HashMap, ops::Range, str::FromStr};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use vidalia_types::{AccountId, Outcome, ReceiptId};
+use vidalia_types::{AccountId, Outcome, ReceiptId, TestState};
 
 use super::{
     Action, Dependency, Expectation, InitialStates, Step, StepIndex, Workload, Write, sort_distinct,
@@ -21,6 +21,8 @@ const PLEDGE_PROBABILITY: f64 = 0.1;
 /// A write needs the outcome of the previous one on its receipt, so even the hottest receipt is
 /// written at most once in this interval, while the registry has enough receipts.
 const MIN_REUSE_INTERVAL_MS: u32 = 2_000;
+/// In a registry with retired receipts, one draw of this many picks an old active one.
+const DRAWS_PER_OLD_RECEIPT: u32 = 10;
 const MAX_DRAW_COUNT: usize = 16;
 /// Operator `i` is in region `i mod REGION_COUNT`.
 const REGION_COUNT: u32 = 5;
@@ -30,7 +32,8 @@ const BURST_MS: u32 = 2_000;
 /// A prime above every receipt count, whose multiples spread hot receipts over the whole tree.
 const SCATTER_FACTOR: u128 = (1 << 61) - 1;
 
-/// The receipts of one of several drivers: those whose id modulo `count` is `index`.
+/// The receipts of one of several drivers: those whose id modulo `count` is `index`. Among old active
+/// receipts, whose ids share a factor, the position in their sequence replaces the id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Partition {
     pub index: u64,
@@ -59,12 +62,39 @@ pub struct GeneratorOptions {
     pub partition: Partition,
 }
 
-/// The size of a registry. `receipt_count` is at least `Partition::count`; no count is 0.
+/// The size of a registry. No count is 0, and `count_recent_receipts` is positive.
 #[derive(Clone, Copy, Debug)]
 pub struct RegistrySize {
-    pub receipt_count: u64,
-    pub account_count: u32,
+    pub state: TestState,
     pub operator_count: u32,
+}
+
+impl RegistrySize {
+    fn get_recent_ids(&self, partition: Partition) -> Range<u64> {
+        (self.state.get_first_recent_id()).next_multiple_of(partition.count)
+            ..self.state.receipt_count
+    }
+
+    /// Returns how many of the newest receipts, which are all active, `partition` can write.
+    pub fn count_recent_receipts(&self, partition: Partition) -> u64 {
+        let ids = self.get_recent_ids(partition);
+        ids.end.saturating_sub(ids.start) / partition.count
+    }
+}
+
+/// Returns the state of a registry with these counts. Its terms are of no concern to a workload.
+pub fn build_test_state(
+    receipt_count: u64,
+    account_count: u32,
+    active_receipt_count: Option<u64>,
+) -> TestState {
+    TestState {
+        receipt_count,
+        account_count,
+        terms_bytes: 0,
+        has_incompressible_terms: false,
+        active_receipt_count,
+    }
 }
 
 /// Returns a rank below `count`, with a probability of about `1 / (rank + 1)` (Zipf's law).
@@ -133,21 +163,33 @@ impl Generator {
         sort_distinct(self.writes.iter().map(|(_, receipt)| *receipt).collect())
     }
 
-    /// Draws a hot receipt (25%), a genesis receipt of a hot account (25%), or any receipt.
+    /// Draws an old active receipt in a tenth of the draws, if there is one, and otherwise a recent one.
     fn draw_receipt(&mut self) -> ReceiptId {
-        let Partition { index, count } = self.options.partition;
-        let owned_count = self.size.receipt_count / count;
-        let account_count = u64::from(self.size.account_count);
+        let (Partition { index, count }, state) = (self.options.partition, self.size.state);
+        let stride = state.get_old_stride();
+        let owned_count = state.get_first_recent_id().div_ceil(stride) / count;
+        if owned_count > 0 && self.rng.random_ratio(1, DRAWS_PER_OLD_RECEIPT) {
+            return ReceiptId((self.rng.random_range(0..owned_count) * count + index) * stride);
+        }
+        self.draw_recent_receipt()
+    }
+
+    /// Draws a hot receipt (25%), a genesis receipt of a hot account (25%), or any receipt.
+    fn draw_recent_receipt(&mut self) -> ReceiptId {
+        let partition @ Partition { index, count } = self.options.partition;
+        let ids = self.size.get_recent_ids(partition);
+        let owned_count = self.size.count_recent_receipts(partition);
+        let account_count = u64::from(self.size.state.account_count);
         let slot = match self.rng.random_range(0..4) {
             0 => draw_hot_index(&mut self.rng, owned_count),
             1 => {
-                let row = self.rng.random_range(0..self.size.receipt_count) / account_count;
+                let row = self.rng.random_range(0..ids.end - ids.start) / account_count;
                 (row * account_count + draw_rank(&mut self.rng, account_count)) / count
                     % owned_count
             }
             _ => self.rng.random_range(0..owned_count),
         };
-        ReceiptId(slot * count + index)
+        ReceiptId(ids.start + slot * count + index)
     }
 
     fn draw_operator(&mut self, at_ms: u32) -> u32 {
@@ -167,9 +209,10 @@ impl Generator {
     /// Draws a write that is valid in `state`, and applies it to `state`.
     fn draw_write(&mut self, state: &mut ReceiptState) -> Write {
         let (signer, version) = (state.pledgee.unwrap_or(state.holder), state.version);
-        let mut to = AccountId(draw_rank(&mut self.rng, self.size.account_count.into()) as u32);
+        let mut to =
+            AccountId(draw_rank(&mut self.rng, self.size.state.account_count.into()) as u32);
         if to == state.holder {
-            to.0 = (to.0 + 1) % self.size.account_count;
+            to.0 = (to.0 + 1) % self.size.state.account_count;
         }
         state.version = version.saturating_add(1);
         let change = if state.pledgee.take().is_some() {
@@ -248,6 +291,14 @@ mod tests {
     use super::*;
 
     fn generate_workload(seed: u64, partition: &str, receipt_count: u64) -> Workload {
+        generate_for_state(
+            seed,
+            partition,
+            build_test_state(receipt_count, 1_000, None),
+        )
+    }
+
+    fn generate_for_state(seed: u64, partition: &str, state: TestState) -> Workload {
         let partition = partition.parse().unwrap();
         let options = GeneratorOptions {
             rate: 2_000,
@@ -256,8 +307,7 @@ mod tests {
             partition,
         };
         let size = RegistrySize {
-            receipt_count,
-            account_count: 1_000,
+            state,
             operator_count: 100,
         };
         let generator = Generator::new(options, size);
@@ -320,6 +370,35 @@ mod tests {
         let generate = |seed| generate_workload(seed, "0/1", 10).steps;
         assert_eq!(generate(1), generate(1));
         assert_ne!(generate(1), generate(2));
+    }
+
+    #[test]
+    fn write_only_active_receipts_of_which_a_tenth_are_old() {
+        // The stride is 12, so only partition 0 has an old id that is its index modulo 6.
+        let state = build_test_state(2_100_000, 1_000, Some(1_000_000));
+        let mut all_ids = std::collections::BTreeSet::new();
+        for partition in ["0/6", "1/6", "5/6"] {
+            let workload = generate_for_state(1, partition, state);
+            let ids = Vec::from_iter(workload.steps.iter().map(|step| step.receipt));
+            assert!(
+                ids.iter()
+                    .all(|id| state.is_active(*id) && id.0 < state.receipt_count)
+            );
+            let old_count = ids
+                .iter()
+                .filter(|id| id.0 < state.get_first_recent_id())
+                .count();
+            assert!(
+                (9..=12).contains(&(100 * old_count / ids.len())),
+                "{old_count}"
+            );
+            assert!(
+                workload
+                    .list_receipts()
+                    .into_iter()
+                    .all(|id| all_ids.insert(id))
+            );
+        }
     }
 
     #[test]
