@@ -1,8 +1,9 @@
-//! Compares Vidalia with published commonware crates. `docs/performance/peers.md` has the results.
+//! Compares Vidalia with published crates. `docs/performance/peers.md` has the results.
 
 mod consensus;
 mod report;
 mod shares;
+mod signatures;
 mod tree;
 
 use clap::Parser;
@@ -25,6 +26,8 @@ enum Command {
     TreeRun(tree::RunOptions),
     /// CPU time to recover a threshold signature when 33 of 100 shares are invalid.
     Shares(shares::Options),
+    /// CPU time to verify a request signature in a batch.
+    Signatures(signatures::Options),
     /// Longest commit gap of 100 validators with 33 frozen, in simulated time.
     Consensus(consensus::Options),
 }
@@ -34,6 +37,7 @@ fn main() -> anyhow::Result<()> {
         Command::Tree(options) => tree::compare_stores(&options),
         Command::TreeRun(options) => tree::run_store(&options),
         Command::Shares(options) => shares::compare_recovery(&options),
+        Command::Signatures(options) => signatures::compare_verifiers(&options),
         Command::Consensus(options) => consensus::compare_protocols(&options),
     }
 }
