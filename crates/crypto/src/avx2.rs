@@ -4,7 +4,9 @@
 //! detection of AVX2, and two instructions in `field`. `journal/request-signatures.md` has the gain over
 //! libraries.
 
+mod decompression;
 mod field;
+mod key_hints;
 mod multiscalar;
 mod point;
 #[cfg(test)]
@@ -16,8 +18,9 @@ use rand_core::CryptoRng;
 use sha2::{Digest, Sha512};
 
 use self::{
+    decompression::{build_points, compute_roots},
+    key_hints::find_key_roots,
     multiscalar::{Windows, sum_multiples},
-    point::decompress_points,
 };
 use crate::ed25519::BatchItem;
 
@@ -42,9 +45,9 @@ fn verify_batch(items: &[BatchItem], rng: &mut impl CryptoRng) -> bool {
     let low_windows = Windows::select_for(point_count);
     let high_windows = Windows::select_for(groups.len() + 1);
     let low_bias = Scalar::from(low_windows.get_bias());
-    let mut encodings = Vec::with_capacity(point_count);
+    let mut commitments = Vec::with_capacity(items.len());
     let mut low_scalars = Vec::with_capacity(point_count);
-    let mut key_terms = Vec::with_capacity(groups.len() + 1);
+    let (mut keys, mut key_scalars) = (Vec::new(), Vec::new());
     let mut response_sum = Scalar::ZERO;
     for group in groups {
         let mut key_scalar = Scalar::ZERO;
@@ -57,29 +60,33 @@ fn verify_batch(items: &[BatchItem], rng: &mut impl CryptoRng) -> bool {
             let coefficient = Scalar::from(biased_coefficient) - low_bias;
             key_scalar += coefficient * compute_challenge(item, &commitment);
             response_sum += coefficient * response;
-            encodings.push(commitment);
+            commitments.push(commitment);
             low_scalars.push(biased_coefficient);
         }
-        key_terms.push((group[0].key.0, key_scalar));
+        keys.push(group[0].key.0);
+        key_scalars.push(key_scalar);
     }
-    key_terms.push((ED25519_BASEPOINT_COMPRESSED.0, -response_sum));
+    keys.push(ED25519_BASEPOINT_COMPRESSED.0);
+    key_scalars.push(-response_sum);
 
-    let mut high_scalars = Vec::with_capacity(key_terms.len());
+    let mut high_scalars = Vec::with_capacity(keys.len());
     let biases = [low_windows.get_bias(), high_windows.get_bias()];
-    for (encoding, scalar) in key_terms {
+    for scalar in key_scalars {
         // The scalar is below 2^253, and the high bias below 2^127 + 2^126, so the sum fits 256 bits.
         let [low, high]: [u128; 2] = zerocopy::transmute!(scalar.to_bytes());
         let (low, carry) = low.overflowing_add(biases[0]);
-        encodings.push(encoding);
         low_scalars.push(low);
         high_scalars.push(high + biases[1] + u128::from(carry));
     }
-    decompress_points(&encodings).is_some_and(|points| {
-        let high = sum_multiples(None, &points[items.len()..], &high_scalars, high_windows);
-        let mut sum = sum_multiples(Some(high), &points, &low_scalars, low_windows);
-        sum.double_repeatedly(3);
-        sum.is_identity()[0]
-    })
+    let (Some(roots), Some(key_roots)) = (compute_roots(&commitments), find_key_roots(&keys))
+    else {
+        return false;
+    };
+    let points = build_points(&[commitments, keys].concat(), &[roots, key_roots].concat());
+    let high = sum_multiples(None, &points[items.len()..], &high_scalars, high_windows);
+    let mut sum = sum_multiples(Some(high), &points, &low_scalars, low_windows);
+    sum.double_repeatedly(3);
+    sum.is_identity()[0]
 }
 
 fn compute_challenge(item: &BatchItem, commitment: &[u8; 32]) -> Scalar {

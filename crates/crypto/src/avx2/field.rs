@@ -93,6 +93,16 @@ pub fn split_limbs(bytes: &[u8; 32]) -> Limbs {
     })
 }
 
+/// The inverse of `split_limbs`, for `limbs` without excess.
+pub fn join_limbs(limbs: &Limbs) -> [u8; 32] {
+    let mut halves = [0_u128; 2];
+    for (index, limb) in limbs.iter().enumerate() {
+        // Limb 5 starts at bit 128.
+        halves[index / 5] |= u128::from(*limb) << ((51 * index).div_ceil(2) % 128);
+    }
+    transmute!(halves)
+}
+
 /// A condition for each lane: all bits set, or none.
 #[derive(Clone, Copy)]
 pub struct Mask(pub __m256i);

@@ -8,26 +8,15 @@ use std::arch::x86_64::*;
 
 use zerocopy::transmute;
 
-use super::field::{
-    FieldVector, LANE_COUNT, LIMB_COUNT, Limbs, Mask, raise_to_root_exponent, split_limbs, unroll,
-};
+use super::field::{FieldVector, LANE_COUNT, LIMB_COUNT, Limbs, Mask, unroll};
 
 /// `d = -121665 / 121666`.
-const CURVE_D: FieldVector = FieldVector::from_limbs(
+pub const CURVE_D: FieldVector = FieldVector::from_limbs(
     [[
         56195235, 13857412, 51736253, 6949390, 114729, 24766616, 60832955, 30306712, 48412415,
         21499315,
     ]; LANE_COUNT],
 );
-/// `2^((p - 1) / 4)`, whose square is -1.
-const ROOT_OF_MINUS_ONE: FieldVector = FieldVector::from_limbs(
-    [[
-        34513072, 25610706, 9377949, 3500415, 12389472, 33281959, 41962654, 31548777, 326685,
-        11406482,
-    ]; LANE_COUNT],
-);
-/// Points that are decompressed together.
-const DECOMPRESSION_WIDTH: usize = 2 * LANE_COUNT;
 
 /// One affine point, prepared for additions.
 pub struct AffinePoint {
@@ -36,71 +25,16 @@ pub struct AffinePoint {
     two_d_xy: Limbs,
 }
 
-/// Returns the points of `encodings`, or `None` if one is not on the curve. As ZIP 215 requires, `y`
-/// need not be reduced, and `x = 0` may have either sign.
-#[target_feature(enable = "avx2")]
-pub fn decompress_points(encodings: &[[u8; 32]]) -> Option<Vec<AffinePoint>> {
-    let mut points = Vec::with_capacity(encodings.len() + DECOMPRESSION_WIDTH);
-    for chunk in encodings.chunks(DECOMPRESSION_WIDTH) {
-        let mut padded = [chunk[0]; DECOMPRESSION_WIDTH];
-        padded[..chunk.len()].copy_from_slice(chunk);
-        let groups: [[[u8; 32]; LANE_COUNT]; 2] = transmute!(padded);
-        let equations = groups.map(|group| CurveEquation::new(&group));
-        let powers = raise_to_root_exponent(
-            &(equations.each_ref()).map(|side| side.numerator.multiply(&side.denominator)),
-        );
-        for (equation, power) in equations.iter().zip(&powers) {
-            points.extend(equation.solve(power)?);
-        }
-    }
-    points.truncate(encodings.len());
-    Some(points)
-}
-
-/// `x^2 = numerator / denominator` for four encodings. The denominator is never zero.
-struct CurveEquation {
-    y: FieldVector,
-    is_x_odd: [bool; LANE_COUNT],
-    numerator: FieldVector,
-    denominator: FieldVector,
-}
-
-impl CurveEquation {
+impl AffinePoint {
     #[target_feature(enable = "avx2")]
-    fn new(encodings: &[[u8; 32]; LANE_COUNT]) -> Self {
-        let y = FieldVector::from_limbs(encodings.each_ref().map(split_limbs));
-        let y_squared = y.square();
-        Self {
-            y,
-            is_x_odd: encodings.map(|encoding| encoding[31] >> 7 == 1),
-            numerator: y_squared.subtract(&FieldVector::ONE), // 3
-            denominator: y_squared.multiply(&CURVE_D).add(&FieldVector::ONE), // 2
-        }
-    }
-
-    /// `power` is `(numerator * denominator)^((p - 5) / 8)`.
-    #[target_feature(enable = "avx2")]
-    fn solve(&self, power: &FieldVector) -> Option<[AffinePoint; LANE_COUNT]> {
-        let candidate = self.numerator.multiply(power);
-        let actual = candidate.square().multiply(&self.denominator);
-        let is_root = self.numerator.subtract(&actual).is_zero();
-        let is_root_of_negation = self.numerator.add(&actual).is_zero();
-        if !(0..LANE_COUNT).all(|lane| is_root[lane] || is_root_of_negation[lane]) {
-            return None;
-        }
-        let root = (candidate.multiply(&ROOT_OF_MINUS_ONE))
-            .replace_lanes(Mask::from_flags(is_root), &candidate);
-        let is_odd = root.is_odd();
-        let has_other_sign = std::array::from_fn(|lane| is_odd[lane] != self.is_x_odd[lane]);
-        let negation = FieldVector::ZERO.subtract(&root).reduce();
-        let x = root.replace_lanes(Mask::from_flags(has_other_sign), &negation);
-        let (y_plus_x, y_minus_x) = (self.y.add(&x), self.y.subtract(&x)); // 2, 3
-        let two_d_xy = x.add(&x).multiply(&self.y).multiply(&CURVE_D);
-        Some(std::array::from_fn(|lane| AffinePoint {
+    pub fn from_coordinates(x: &FieldVector, y: &FieldVector) -> [Self; LANE_COUNT] {
+        let (y_plus_x, y_minus_x) = (y.add(x), y.subtract(x)); // 2, 3
+        let two_d_xy = x.add(x).multiply(y).multiply(&CURVE_D);
+        std::array::from_fn(|lane| Self {
             y_plus_x: y_plus_x.get_limbs(lane),
             y_minus_x: y_minus_x.get_limbs(lane),
             two_d_xy: two_d_xy.get_limbs(lane),
-        }))
+        })
     }
 }
 

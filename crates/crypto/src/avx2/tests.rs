@@ -7,9 +7,11 @@ use curve25519_dalek::{
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::{
-    field::{FieldVector, LANE_COUNT, Limbs, Mask, get_max_limb, split_limbs},
+    decompression::{build_points, check_roots, compute_roots},
+    field::{FieldVector, LANE_COUNT, Limbs, Mask, get_max_limb, join_limbs, split_limbs},
+    key_hints::{find_key_roots, read_hint},
     multiscalar::{WINDOW_COUNTS, Windows, sum_multiples},
-    point::decompress_points,
+    point::{AffinePoint, PointVector},
 };
 
 /// Defines a test with a seeded generator, which passes trivially only where AVX2 code never runs.
@@ -42,6 +44,11 @@ fn draw_extreme_elements(rng: &mut StdRng, magnitude: u64) -> FieldVector {
 #[target_feature(enable = "avx2")]
 fn get_canonical_limbs(elements: &FieldVector) -> [Limbs; LANE_COUNT] {
     std::array::from_fn(|lane| elements.normalize().get_limbs(lane))
+}
+
+#[target_feature(enable = "avx2")]
+fn decompress_points(encodings: &[[u8; 32]]) -> Option<Vec<AffinePoint>> {
+    Some(build_points(encodings, &compute_roots(encodings)?))
 }
 
 avx2_test! {
@@ -123,5 +130,47 @@ avx2_test! {
                 assert_eq!(difference.is_identity(), [index == 0; LANE_COUNT], "{count} windows");
             }
         }
+    }
+}
+
+avx2_test! {
+    fn accept_only_the_two_roots_as_hints(rng) {
+        let random = [(); 50].map(|()| EdwardsPoint::mul_base(&Scalar::from(rng.random::<u128>())));
+        for point in random.into_iter().chain(EIGHT_TORSION) {
+            let encoding = point.compress().0;
+            let root = compute_roots(&[encoding]).unwrap()[0];
+            let elements = FieldVector::from_limbs([split_limbs(&root); LANE_COUNT]);
+            let negation = get_canonical_limbs(&FieldVector::ZERO.subtract(&elements))[0];
+            let mut hints = vec![root; 257];
+            (0..255).for_each(|bit| hints[bit][bit / 8] ^= 1 << (bit % 8));
+            hints[256] = join_limbs(&negation);
+            let expected = Vec::from_iter((0..257).map(|index| index >= 255));
+            assert_eq!(check_roots(&[encoding; 257], &hints), expected);
+
+            let points = build_points(&[encoding; 2], &hints[255..]);
+            let mut difference = PointVector::IDENTITY;
+            difference.add_affine(&points[0], Mask::from_flags([false; LANE_COUNT]));
+            difference.add_affine(&points[1], Mask::from_flags([true; LANE_COUNT]));
+            assert!(difference.is_identity()[0]);
+        }
+    }
+}
+
+avx2_test! {
+    fn find_the_same_roots_with_and_without_stored_hints(rng) {
+        let mut keys = Vec::new();
+        for _ in 0..40 {
+            let key = EdwardsPoint::mul_base(&Scalar::from(rng.random::<u128>())).compress().0;
+            keys.insert(rng.random_range(0..=keys.len()), key);
+            assert_eq!(find_key_roots(&keys), compute_roots(&keys));
+            assert_eq!(Some(vec![read_hint(&key)]), compute_roots(&[key]));
+        }
+        // This encoding has the table entry of a valid key.
+        let mut off_curve = keys[0];
+        while CompressedEdwardsY(off_curve).decompress().is_some() {
+            off_curve[20] = rng.random();
+        }
+        keys.push(off_curve);
+        assert_eq!(find_key_roots(&keys), None);
     }
 }
