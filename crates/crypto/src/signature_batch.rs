@@ -13,7 +13,7 @@ use crate::{BatchItem, ed25519::import_bytes, verify_signature};
 const MIN_BATCH_SIZE: usize = 4;
 
 /// Batch size from which `BatchBackend::Avx2` is faster than `BatchBackend::Zebra`.
-const MIN_AVX2_BATCH_SIZE: usize = 16;
+const MIN_AVX2_BATCH_SIZE: usize = 12;
 
 /// An implementation of the batch equation. All give the same verdicts on every CPU.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -70,6 +70,17 @@ fn add_term(column: &mut Option<__m256i>, term: __m256i) {
     }
 }
 
+/// Returns the limb at `index` of a difference, to which twice the modulus is added.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn subtract_limbs(index: usize, first: __m256i, second: __m256i) -> __m256i {
+    let modulus_limb = get_limb_mask(index) - if index == 0 { 18 } else { 0 };
+    _mm256_sub_epi64(
+        _mm256_add_epi64(first, _mm256_set1_epi64x(2 * modulus_limb)),
+        second,
+    )
+}
+
 const fn get_limb_bits(index: usize) -> u32 {
     26 - (index % 2) as u32
 }
@@ -150,7 +161,7 @@ impl FieldVector {
             for (index, lanes) in limbs.into_iter().enumerate() {
                 let limit = get_max_limb(index, magnitude);
                 assert!(
-                    lanes.iter().all(|limb| *limb <= limit),
+                    lanes.iter().all(|limb| u64::from(*limb as u32) <= limit),
                     "limb {index}: {lanes:?}"
                 );
             }
@@ -175,11 +186,32 @@ impl FieldVector {
         other.assert_magnitude(1);
         let mut difference = *self;
         unroll!(INDEX {
-            let modulus_limb = get_limb_mask(INDEX) - if INDEX == 0 { 18 } else { 0 };
-            let biased = _mm256_add_epi64(self.0[INDEX], _mm256_set1_epi64x(2 * modulus_limb));
-            difference.0[INDEX] = _mm256_sub_epi64(biased, other.0[INDEX]);
+            difference.0[INDEX] = subtract_limbs(INDEX, self.0[INDEX], other.0[INDEX]);
         });
         difference
+    }
+
+    /// Stores `self + other` and `self - other`, with the magnitudes of `add` and `subtract`.
+    #[inline(never)]
+    #[target_feature(enable = "avx2")]
+    pub fn store_sum_and_difference(&self, other: &Self, sum: &mut Self, difference: &mut Self) {
+        other.assert_magnitude(1);
+        unroll!(INDEX {
+            sum.0[INDEX] = _mm256_add_epi64(self.0[INDEX], other.0[INDEX]);
+            difference.0[INDEX] = subtract_limbs(INDEX, self.0[INDEX], other.0[INDEX]);
+        });
+    }
+
+    /// Sets the lanes of `mask` to `other`, and the rest to `limbs`. The result is only a factor: the
+    /// high halves of its lanes, which a multiplication ignores, are not zero.
+    #[inline(never)]
+    #[target_feature(enable = "avx2")]
+    pub fn set_factor(&mut self, limbs: &Limbs, mask: &Mask, other: &Limbs) {
+        unroll!(INDEX {
+            let (first, second) = (limbs[INDEX] as i32, other[INDEX] as i32);
+            self.0[INDEX] =
+                _mm256_blendv_epi8(_mm256_set1_epi32(first), _mm256_set1_epi32(second), mask.0);
+        });
     }
 
     /// Returns `other` in the lanes of `mask`, and `self` in the rest.

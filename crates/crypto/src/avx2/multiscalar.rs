@@ -5,7 +5,7 @@
 
 use super::{
     field::{LANE_COUNT, Mask},
-    point::{AffinePoint, PackedPoint, PointVector},
+    point::{AffinePoint, PackedPoint, PointVector, Scratch},
 };
 
 const WORD_BITS: usize = 32;
@@ -60,6 +60,7 @@ pub fn sum_multiples(
 ) -> PointVector {
     assert_eq!(points.len(), biased_scalars.len());
     let (mut word_sums, mut bucket) = (PointVector::IDENTITY, PointVector::IDENTITY);
+    let mut scratch = Scratch::EMPTY;
     let mut buckets: [Vec<PackedPoint>; LANE_COUNT] = Default::default();
     for (start, width) in windows.iterate_ranges() {
         // The digit 0 has a bucket too, which is never summed.
@@ -83,6 +84,7 @@ pub fn sum_multiples(
             bucket.add_affine(
                 point,
                 Mask::from_flags(digits.map(|digit| digit < max_digit)),
+                &mut scratch,
             );
             bucket.store_points(selected);
         }
@@ -90,8 +92,8 @@ pub fn sum_multiples(
         let mut running_sum = PointVector::IDENTITY;
         for index in (1..=max_digit).rev() {
             bucket.load_points(buckets.each_ref().map(|lane_buckets| &lane_buckets[index]));
-            running_sum.add_points(&bucket);
-            word_sums.add_points(&running_sum);
+            running_sum.add_points(&bucket, &mut scratch);
+            word_sums.add_points(&running_sum, &mut scratch);
         }
     }
     let words = (0..LANE_COUNT)
@@ -99,7 +101,7 @@ pub fn sum_multiples(
         .map(|lane| word_sums.broadcast_lane(lane));
     let append_word = |mut sum: PointVector, word| {
         sum.double_repeatedly(WORD_BITS);
-        sum.add_points(&word);
+        sum.add_points(&word, &mut scratch);
         sum
     };
     (high.into_iter().chain(words))

@@ -23,6 +23,7 @@ pub struct AffinePoint {
     y_plus_x: Limbs,
     y_minus_x: Limbs,
     two_d_xy: Limbs,
+    minus_two_d_xy: Limbs,
 }
 
 impl AffinePoint {
@@ -30,10 +31,12 @@ impl AffinePoint {
     pub fn from_coordinates(x: &FieldVector, y: &FieldVector) -> [Self; LANE_COUNT] {
         let (y_plus_x, y_minus_x) = (y.add(x), y.subtract(x)); // 2, 3
         let two_d_xy = x.add(x).multiply(y).multiply(&CURVE_D);
+        let minus_two_d_xy = FieldVector::ZERO.subtract(&two_d_xy); // 2
         std::array::from_fn(|lane| Self {
             y_plus_x: y_plus_x.get_limbs(lane),
             y_minus_x: y_minus_x.get_limbs(lane),
             two_d_xy: two_d_xy.get_limbs(lane),
+            minus_two_d_xy: minus_two_d_xy.get_limbs(lane),
         })
     }
 }
@@ -68,6 +71,13 @@ fn transpose_words([first, second, third, fourth]: [__m256i; 4]) -> [__m256i; 4]
         _mm256_unpacklo_epi64(highs[0], highs[1]),
         _mm256_unpackhi_epi64(highs[0], highs[1]),
     ]
+}
+
+/// The intermediate values of an addition. As local variables they are cleared and copied, which costs 11%.
+pub struct Scratch([FieldVector; 4]);
+
+impl Scratch {
+    pub const EMPTY: Self = Self([FieldVector::ZERO; 4]);
 }
 
 /// The extended coordinates `X`, `Y`, `Z` and `T`, of magnitude 1.
@@ -113,41 +123,46 @@ impl PointVector {
         });
     }
 
-    /// Completes an addition from its terms `A`, `B` and `C`, of magnitude 1, and `D`, of 2.
+    /// Completes an addition whose terms `A`, `B`, `D` and `C` are in `self`. `D` has magnitude 2.
     #[inline]
     #[target_feature(enable = "avx2")]
-    fn finish_addition(&mut self, [a, b, c, d]: [&FieldVector; 4]) {
-        let (e, f, g, h) = (b.subtract(a), d.subtract(c), d.add(c), b.add(a)); // 3, 4, 3, 2
+    fn finish_addition(&mut self, Scratch([e, f, g, h]): &mut Scratch) {
         let [x, y, z, t] = &mut self.0;
-        x.set_product(&f, &e);
-        y.set_product(&g, &h);
-        z.set_product(&f, &g);
-        t.set_product(&e, &h);
+        y.store_sum_and_difference(x, h, e); // 2, 3
+        z.store_sum_and_difference(t, g, f); // 3, 4
+        x.set_product(f, e);
+        y.set_product(g, h);
+        z.set_product(f, g);
+        t.set_product(e, h);
     }
 
     /// Subtracts `point` in the lanes of `is_negated` and adds it in the rest: 7 multiplications.
-    #[inline(never)]
     #[target_feature(enable = "avx2")]
-    pub fn add_affine(&mut self, point: &AffinePoint, is_negated: Mask) {
-        let [x, y, z, t] = &self.0;
-        let y_plus_x = FieldVector::from_limbs([point.y_plus_x; LANE_COUNT]);
-        let y_minus_x = FieldVector::from_limbs([point.y_minus_x; LANE_COUNT]);
-        let two_d_xy = FieldVector::from_limbs([point.two_d_xy; LANE_COUNT]);
-        let negation = FieldVector::ZERO.subtract(&two_d_xy); // 2
-        let a = (y.subtract(x)).multiply(&y_minus_x.replace_lanes(is_negated, &y_plus_x));
-        let b = (y.add(x)).multiply(&y_plus_x.replace_lanes(is_negated, &y_minus_x));
-        let c = t.multiply(&two_d_xy.replace_lanes(is_negated, &negation));
-        self.finish_addition([&a, &b, &c, &z.add(z)]);
+    pub fn add_affine(&mut self, point: &AffinePoint, is_negated: Mask, scratch: &mut Scratch) {
+        let ([x, y, z, t], [sum, difference, factor, previous_t]) = (&mut self.0, &mut scratch.0);
+        y.store_sum_and_difference(x, sum, difference);
+        (*previous_t, *z) = (*t, z.add(z));
+        factor.set_factor(&point.y_minus_x, &is_negated, &point.y_plus_x);
+        x.set_product(difference, factor);
+        factor.set_factor(&point.y_plus_x, &is_negated, &point.y_minus_x);
+        y.set_product(sum, factor);
+        factor.set_factor(&point.two_d_xy, &is_negated, &point.minus_two_d_xy);
+        t.set_product(previous_t, factor);
+        self.finish_addition(scratch);
     }
 
     /// Takes 9 multiplications.
     #[target_feature(enable = "avx2")]
-    pub fn add_points(&mut self, other: &Self) {
-        let ([x, y, z, t], [other_x, other_y, other_z, other_t]) = (&self.0, &other.0);
-        let a = y.subtract(x).multiply(&other_y.subtract(other_x));
-        let b = y.add(x).multiply(&other_y.add(other_x));
-        let c = t.add(t).multiply(other_t).multiply(&CURVE_D);
-        self.finish_addition([&a, &b, &c, &z.add(z).multiply(other_z)]);
+    pub fn add_points(&mut self, other: &Self, scratch: &mut Scratch) {
+        let ([x, y, z, t], [other_x, other_y, other_z, other_t]) = (&mut self.0, &other.0);
+        let [sum, difference, other_sum, other_difference] = &mut scratch.0;
+        y.store_sum_and_difference(x, sum, difference);
+        other_y.store_sum_and_difference(other_x, other_sum, other_difference);
+        x.set_product(difference, other_difference);
+        y.set_product(sum, other_sum);
+        z.set_product(&z.add(z), other_z);
+        t.set_product(&t.add(t).multiply(other_t), &CURVE_D);
+        self.finish_addition(scratch);
     }
 
     /// Multiplies by `2^count`, with 4 squarings and 3 multiplications for each doubling.

@@ -11,7 +11,7 @@ use super::{
     field::{FieldVector, LANE_COUNT, Limbs, Mask, get_max_limb, join_limbs, split_limbs},
     key_hints::{find_key_roots, read_hint},
     multiscalar::{WINDOW_COUNTS, Windows, sum_multiples},
-    point::{AffinePoint, PointVector},
+    point::{AffinePoint, PointVector, Scratch},
 };
 
 /// Defines a test with a seeded generator, which passes trivially only where AVX2 code never runs.
@@ -49,6 +49,16 @@ fn get_canonical_limbs(elements: &FieldVector) -> [Limbs; LANE_COUNT] {
 #[target_feature(enable = "avx2")]
 fn decompress_points(encodings: &[[u8; 32]]) -> Option<Vec<AffinePoint>> {
     Some(build_points(encodings, &compute_roots(encodings)?))
+}
+
+#[target_feature(enable = "avx2")]
+fn add_point(sum: &mut PointVector, point: &AffinePoint, is_negated: bool) {
+    let mut scratch = Scratch::EMPTY;
+    sum.add_affine(
+        point,
+        Mask::from_flags([is_negated; LANE_COUNT]),
+        &mut scratch,
+    );
 }
 
 avx2_test! {
@@ -126,7 +136,7 @@ avx2_test! {
             let candidates = [0, 1, 4].map(|index| (expected + EIGHT_TORSION[index]).compress().0);
             for (index, candidate) in decompress_points(&candidates).unwrap().iter().enumerate() {
                 let mut difference = sum;
-                difference.add_affine(candidate, Mask::from_flags([true; LANE_COUNT]));
+                add_point(&mut difference, candidate, true);
                 assert_eq!(difference.is_identity(), [index == 0; LANE_COUNT], "{count} windows");
             }
         }
@@ -149,8 +159,8 @@ avx2_test! {
 
             let points = build_points(&[encoding; 2], &hints[255..]);
             let mut difference = PointVector::IDENTITY;
-            difference.add_affine(&points[0], Mask::from_flags([false; LANE_COUNT]));
-            difference.add_affine(&points[1], Mask::from_flags([true; LANE_COUNT]));
+            add_point(&mut difference, &points[0], false);
+            add_point(&mut difference, &points[1], true);
             assert!(difference.is_identity()[0]);
         }
     }
