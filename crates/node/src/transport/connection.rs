@@ -12,7 +12,7 @@ use vidalia_types::{Channel, DecodeError};
 use super::{
     frame::{FrameLengthError, FrameReader, get_max_frame_bytes},
     handshake::Session,
-    losses::{LossCounter, count_lost_segments},
+    losses::{LossCounter, LossVerdict, read_loss_sample},
     memory::QueuedFrame,
 };
 
@@ -70,6 +70,7 @@ impl ConnectionError {
 }
 
 /// Selects the congestion control of `socket`. Under packet loss, CUBIC cannot carry a busy lane.
+/// Without loss BBR is worse, because it paces a batch in pairs of packets (`journal/transport.md`).
 pub fn select_bbr(socket: &impl AsFd) -> io::Result<()> {
     socket2::SockRef::from(socket).set_tcp_congestion(b"bbr")
 }
@@ -114,7 +115,9 @@ impl Connection {
         now: Instant,
     ) -> io::Result<Self> {
         // `doctor` reports a kernel without BBR.
-        select_bbr(&session.socket).ok();
+        if session.channel == Channel::Bulk {
+            select_bbr(&session.socket).ok();
+        }
         // A sandbox may lack the option, and the pacing of responses does not depend on it.
         set_socket_priority(&session.socket, session.channel).ok();
         let (mut socket, mut tls) = (TcpStream::from_std(session.socket), session.tls);
@@ -146,9 +149,15 @@ impl Connection {
         self.frames.get_reassembly_bytes()
     }
 
-    /// Returns the verdict of `LossCounter::record_sample`.
-    pub fn sample_losses(&mut self) -> bool {
-        self.losses.record_sample(count_lost_segments(&self.socket))
+    /// Returns whether the connection is new or has had a loss. A lossy one switches to BBR.
+    pub fn sample_losses(&mut self, now: Instant) -> bool {
+        let verdict = self
+            .losses
+            .record_sample(read_loss_sample(&self.socket), now);
+        if verdict == LossVerdict::Lossy {
+            select_bbr(&self.socket).ok();
+        }
+        verdict != LossVerdict::NoLoss
     }
 
     /// Records the readiness in `event`, and returns whether there is something to read.

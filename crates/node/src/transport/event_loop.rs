@@ -266,7 +266,7 @@ impl EventLoop {
         self.next_loss_sample_at = now + losses::SAMPLE_INTERVAL;
         let members = self.links.values_mut().filter(|link| !link.peer.is_former);
         let peers = members.filter_map(|link| {
-            (link.connection.as_mut()?.sample_losses()).then_some(link.operator)
+            (link.connection.as_mut()?.sample_losses(now)).then_some(link.operator)
         });
         self.recent_losses.record_losses(peers, now);
     }

@@ -1,4 +1,5 @@
-//! Decides which peers get the second copy of control messages, from the kernel's loss counters.
+//! Detects packet loss from the kernel's counters. It decides which peers get the second copy of control
+//! messages, and which connections use BBR.
 //!
 //! Every connection to a peer is a probe, so its lane reveals loss long before a control message is hit.
 //! A faulty peer can only cause copies. See `journal/transport.md`.
@@ -18,13 +19,24 @@ pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 const COPY_DURATION: Duration = Duration::from_secs(30);
 /// With losses to this many peers, the cause is probably common, and all peers get copies.
 const MIN_COMMON_PEER_COUNT: usize = 4;
-/// The indexes of `tcpi_total_retrans` and `tcpi_dsack_dups` among the 32-bit words of `struct tcp_info`.
+/// A connection with two losses within this time is lossy.
+const LOSSY_INTERVAL: Duration = Duration::from_secs(10);
+/// The indexes of `tcpi_total_retrans`, `tcpi_bytes_acked` and `tcpi_dsack_dups` among the 32-bit words of
+/// `struct tcp_info`.
 const RETRANSMITTED_INDEX: usize = 25;
+const ACKNOWLEDGED_INDEX: usize = 30;
 const DUPLICATE_INDEX: usize = 54;
 
-/// Returns the segments that `socket` has retransmitted, less those that its peer received twice.
+#[derive(Clone, Copy, Default)]
+pub struct LossSample {
+    /// Retransmitted segments, less those that the peer received twice.
+    lost_count: u32,
+    /// Changes whenever the peer acknowledges data.
+    acknowledged_words: [u32; 2],
+}
+
 #[allow(unsafe_code)]
-pub fn count_lost_segments(socket: &impl AsFd) -> io::Result<u32> {
+pub fn read_loss_sample(socket: &impl AsFd) -> io::Result<LossSample> {
     let mut words = [0_u32; DUPLICATE_INDEX + 1];
     let mut length = size_of_val(&words) as libc::socklen_t;
     let (descriptor, buffer) = (socket.as_fd().as_raw_fd(), words.as_mut_ptr().cast());
@@ -39,31 +51,56 @@ pub fn count_lost_segments(socket: &impl AsFd) -> io::Result<u32> {
         )
     };
     match status {
-        0 if length as usize == size_of_val(&words) => {
-            Ok(words[RETRANSMITTED_INDEX].saturating_sub(words[DUPLICATE_INDEX]))
-        }
+        0 if length as usize == size_of_val(&words) => Ok(LossSample {
+            lost_count: words[RETRANSMITTED_INDEX].saturating_sub(words[DUPLICATE_INDEX]),
+            acknowledged_words: [words[ACKNOWLEDGED_INDEX], words[ACKNOWLEDGED_INDEX + 1]],
+        }),
         0 => Err(io::ErrorKind::Unsupported.into()),
         _ => Err(io::Error::last_os_error()),
     }
 }
 
-/// The samples of `count_lost_segments` of one connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LossVerdict {
+    NoLoss,
+    /// The connection is new, or has lost a further segment.
+    Loss,
+    /// It has lost a second one within `LOSSY_INTERVAL`, or cannot be sampled.
+    Lossy,
+}
+
+/// The samples of one connection.
 #[derive(Default)]
 pub struct LossCounter {
-    previous_count: u32,
-    /// `None` before the first sample.
-    confirmed_count: Option<u32>,
+    previous: Option<LossSample>,
+    confirmed_count: u32,
+    last_loss_at: Option<Instant>,
 }
 
 impl LossCounter {
-    /// Returns whether the connection is new, cannot be sampled, or has lost a further segment. A loss
-    /// takes two samples, because a needless retransmission is recognized a round trip later.
-    pub fn record_sample(&mut self, sample: io::Result<u32>) -> bool {
-        let Ok(count) = sample else {
-            return true;
+    /// A loss takes two samples with an acknowledgment between them, because only that reveals a needless
+    /// retransmission, as to a machine that has paused.
+    pub fn record_sample(&mut self, sample: io::Result<LossSample>, now: Instant) -> LossVerdict {
+        let Ok(sample) = sample else {
+            return LossVerdict::Lossy;
         };
-        let confirmed_count = Some(count.min(std::mem::replace(&mut self.previous_count, count)));
-        std::mem::replace(&mut self.confirmed_count, confirmed_count) < confirmed_count
+        let Some(previous) = self.previous.replace(sample) else {
+            return LossVerdict::Loss;
+        };
+        if sample.acknowledged_words == previous.acknowledged_words {
+            return LossVerdict::NoLoss;
+        }
+        let count = sample.lost_count.min(previous.lost_count);
+        let new_count = count.saturating_sub(std::mem::replace(&mut self.confirmed_count, count));
+        if new_count == 0 {
+            return LossVerdict::NoLoss;
+        }
+        let is_repeated =
+            (self.last_loss_at.replace(now)).is_some_and(|time| now < time + LOSSY_INTERVAL);
+        match is_repeated || new_count > 1 {
+            true => LossVerdict::Lossy,
+            false => LossVerdict::Loss,
+        }
     }
 }
 
@@ -100,7 +137,8 @@ mod tests {
         let (mut receiver, _) = listener.accept().unwrap();
         sender.write_all(&[1]).unwrap();
         receiver.read_exact(&mut [0]).unwrap();
-        assert_eq!(count_lost_segments(&sender).unwrap(), 0);
+        assert_eq!(read_loss_sample(&sender).unwrap().lost_count, 0);
+        let acknowledged_words = read_loss_sample(&sender).unwrap().acknowledged_words;
         // The program `ret #0` drops every packet.
         let drop_all = SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
         SockRef::from(&receiver).attach_filter(&[drop_all]).unwrap();
@@ -108,16 +146,48 @@ mod tests {
         std::thread::sleep(Duration::from_millis(50));
         SockRef::from(&receiver).detach_filter().unwrap();
         receiver.read_exact(&mut [0]).unwrap();
-        assert!(count_lost_segments(&sender).unwrap() > 0);
-        assert_eq!(count_lost_segments(&receiver).unwrap(), 0);
+        assert!(read_loss_sample(&sender).unwrap().lost_count > 0);
+        // The reply carries the acknowledgment.
+        receiver.write_all(&[3]).unwrap();
+        sender.read_exact(&mut [0]).unwrap();
+        assert_ne!(
+            read_loss_sample(&sender).unwrap().acknowledged_words,
+            acknowledged_words
+        );
+        assert_eq!(read_loss_sample(&receiver).unwrap().lost_count, 0);
     }
 
     #[test]
     fn report_new_connection_and_lasting_increase_but_no_needless_retransmission() {
-        let mut counter = LossCounter::default();
-        let verdicts = [0, 1, 0, 0, 2, 2, 2].map(|count| counter.record_sample(Ok(count)));
-        assert_eq!(verdicts, [true, false, false, false, false, true, false]);
-        assert!(counter.record_sample(Err(io::ErrorKind::Unsupported.into())));
+        use LossVerdict::*;
+
+        let (mut counter, start) = (LossCounter::default(), Instant::now());
+        for (seconds, acknowledged_bytes, lost_count, expected) in [
+            (0, 1, 0, Loss),
+            // The peer pauses, and then reports a duplicate.
+            (1, 2, 1, NoLoss),
+            (2, 2, 2, NoLoss),
+            (3, 3, 0, NoLoss),
+            (4, 4, 1, NoLoss),
+            (5, 5, 1, Loss),
+            (20, 6, 2, NoLoss),
+            (21, 7, 3, Loss),
+            (22, 8, 3, Lossy),
+            (23, 9, 3, NoLoss),
+        ] {
+            let sample = LossSample {
+                lost_count,
+                acknowledged_words: [acknowledged_bytes, 0],
+            };
+            let now = start + Duration::from_secs(seconds);
+            assert_eq!(
+                counter.record_sample(Ok(sample), now),
+                expected,
+                "{seconds} s"
+            );
+        }
+        let error = Err(io::ErrorKind::Unsupported.into());
+        assert_eq!(counter.record_sample(error, start), Lossy);
     }
 
     #[test]
