@@ -1,6 +1,9 @@
 //! The leader of one view: opens it, proposes blocks and aggregates votes.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use vidalia_crypto::ShareSet;
 use vidalia_types::{
@@ -37,8 +40,8 @@ struct Ballot {
     last_voter: usize,
     sent_ms: u64,
     resend_ms: u64,
-    /// Lanes of which a voter asked this leader for a batch.
-    fetched_lanes: BTreeSet<usize>,
+    /// For each lane, the voters that asked this leader for a batch of it.
+    fetchers: BTreeMap<usize, BTreeSet<usize>>,
 }
 
 pub(crate) struct Leader {
@@ -90,8 +93,13 @@ impl Leader {
         (has_batches && ballot.data.block_hash == hash).then_some(&ballot.proposal)
     }
 
-    /// Records the `queries` for batches of the outstanding proposal, and returns whether there are any.
-    pub fn record_fetch(&mut self, context: &Context, queries: &[BatchQuery]) -> bool {
+    /// Records the `queries` of `member` for batches of the outstanding proposal, and returns whether there are any.
+    pub fn record_fetch(
+        &mut self,
+        context: &Context,
+        member: usize,
+        queries: &[BatchQuery],
+    ) -> bool {
         let Some(ballot) = &mut self.ballot else {
             return false;
         };
@@ -106,25 +114,28 @@ impl Leader {
             .filter_map(|reference| context.committee.find_index(reference.lane))
             .peekable();
         let has_any = lanes.peek().is_some();
-        ballot.fetched_lanes.extend(lanes);
+        lanes.for_each(|lane| _ = ballot.fetchers.entry(lane).or_default().insert(member));
         has_any
     }
 
-    /// Returns the certificate of the outstanding proposal once a quorum has voted. Fetches demote
-    /// their lanes only if the round was slow, which faulty voters alone cannot cause.
+    /// Returns the certificate of the outstanding proposal once a quorum has voted. A lane is demoted
+    /// if more voters have fetched it in a slow round than faults or packet loss explain.
     pub fn try_certify(&mut self, context: &mut Context, now_ms: u64) -> Option<QuorumCertificate> {
         let ballot = self.ballot.as_mut()?;
         let votes = context.try_aggregate(Statement::Vote(ballot.data), &mut ballot.votes)?;
         let ballot = self.ballot.take()?;
         let (duration_ms, interval_ms) = (now_ms - ballot.sent_ms, self.interval_ms);
         self.selector
-            .record_round(context, votes.signers, duration_ms);
+            .record_round(context, now_ms, votes.signers, duration_ms);
         if duration_ms > context.timing.slow_round_ms {
-            let (round, fetched_lane_count) = (ballot.data.round, ballot.fetched_lanes.len());
+            let (round, fetched_lane_count) = (ballot.data.round, ballot.fetchers.len());
             let last_voter = context.get_operator(ballot.last_voter);
             tracing::debug!(%round, duration_ms, %last_voter, fetched_lane_count, "slow round");
-            self.selector
-                .record_slow_round(context, now_ms, ballot.sent_ms, &ballot.fetched_lanes);
+            for (lane, fetchers) in &ballot.fetchers {
+                if context.count_members(fetchers).has_honest_member() {
+                    self.selector.demote_lane(context, now_ms, *lane);
+                }
+            }
         }
         self.batch_delay_ms =
             u16::try_from(interval_ms.saturating_sub(duration_ms) / 2).unwrap_or(u16::MAX);
@@ -206,7 +217,7 @@ impl Leader {
             abbreviation: None,
             opening,
             batch_delay_ms: self.batch_delay_ms,
-            needs_report: self.selector.needs_reports(now.monotonic_ms),
+            needs_report: self.selector.needs_reports(context, now.monotonic_ms),
         };
         proposal.send_abbreviated(
             context,
@@ -227,7 +238,7 @@ impl Leader {
             last_voter: 0,
             sent_ms: now.monotonic_ms,
             resend_ms: now.monotonic_ms + context.timing.resend_ms,
-            fetched_lanes: BTreeSet::new(),
+            fetchers: BTreeMap::new(),
         });
         Some(proposal)
     }

@@ -20,7 +20,7 @@ const MAX_FAULTY_SUCCESSORS: u64 = 5;
 /// What a leader must do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Obligation {
-    /// Send messages, and report that it votes.
+    /// Send messages, report that it votes, and keep its lane valid.
     Respond,
     /// Make a first proposal after a view change.
     OpenView,
@@ -72,7 +72,8 @@ pub(crate) struct Observations {
     pub now_ms: u64,
     /// The leader's index in the committee.
     pub leader: usize,
-    /// The time since the leader's last message; `None` if it reports that it does not vote.
+    /// The time since the leader's last message; `None` if it reports that it does not vote, or
+    /// is known to be faulty.
     pub leader_silence_ms: Option<u64>,
     /// The time since the end of the last committed block's period, or 0 before that end.
     pub closing_lag_ms: u64,

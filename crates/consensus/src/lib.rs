@@ -18,6 +18,7 @@ mod certificate;
 mod chain;
 mod context;
 mod engine;
+mod execution_delay;
 mod handover_votes;
 mod lanes;
 mod latency;

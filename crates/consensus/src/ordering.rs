@@ -1,7 +1,5 @@
 //! Which batches a block may contain, and which ones a leader chooses.
 
-use std::collections::BTreeSet;
-
 use vidalia_types::{
     BatchReference, ChainPosition, Period, Round,
     limits::{MAX_BLOCK_BATCHES, PERIOD_MS},
@@ -17,6 +15,8 @@ use crate::{
 const MAX_UNCOMMITTED_VIEWS: u64 = 3;
 /// Rounds after which a view has committed a block, unless it is opened again.
 const ROUNDS_UNTIL_COMMIT: u64 = 2;
+/// The hold time falls by this percentage of the elapsed time.
+const HOLD_DECAY_PERCENT: u64 = 40;
 
 /// Returns whether a block of `round` may have batches, if the last committed one is of
 /// `committed_round`. This bounds the bytes that voters log between two commits.
@@ -41,14 +41,14 @@ fn iterate_due_times<'a>(
 /// A leader's choice of batches. The receivers' schedulers have already shared the capacity among
 /// the lanes, so it takes every batch that voters hold, and the earliest due ones if they exceed a block.
 ///
-/// It is optimistic, and expects voters to hold whatever it holds, until a round is slow. It then
-/// orders only what they report, so that rounds stay quick and the backlog waits in the lanes.
+/// A vote waits for every batch, and a commit for two votes. The leader therefore *holds* each batch
+/// back for a time, which grows by the excess of every slow round and falls steadily. At its limit, it
+/// orders only what voters report, so that rounds stay quick and the backlog waits in the lanes.
 pub(crate) struct Selector {
     /// Until when each lane is ordered only from reports.
     demoted_until_ms: Vec<u64>,
-    /// The same for all lanes, and the duration that the last slow round caused.
-    pessimistic_until_ms: u64,
-    pessimistic_ms: u64,
+    /// When the hold time reaches 0.
+    hold_end_ms: u64,
     /// The period of the last batch of a throttled lane.
     forked_batch_period: Option<Period>,
     /// Bytes by which the last batches of earlier blocks exceeded their allowances.
@@ -60,13 +60,11 @@ pub(crate) struct Selector {
 }
 
 impl Selector {
-    /// Returns a pessimistic selector, because a new leader inherits a backlog.
+    /// Starts with the longest hold time, because a new leader inherits a backlog.
     pub fn new(context: &Context, now_ms: u64) -> Self {
-        let pessimistic_ms = context.timing.pessimistic_ms.start;
         Self {
             demoted_until_ms: vec![0; context.get_member_count()],
-            pessimistic_until_ms: now_ms + pessimistic_ms,
-            pessimistic_ms,
+            hold_end_ms: now_ms + context.timing.hold_limit_ms.end * 100 / HOLD_DECAY_PERCENT,
             forked_batch_period: None,
             excess_bytes: 0,
             last_quorum: 0,
@@ -76,40 +74,39 @@ impl Selector {
 
     /// Records a round that `signers` certified. A long one shows that a needed voter is behind the
     /// quorum of reports, which may include members that do not vote.
-    pub fn record_round(&mut self, context: &Context, signers: u128, duration_ms: u64) {
-        let min_ms = context.timing.repair_grace_ms;
+    pub fn record_round(
+        &mut self,
+        context: &Context,
+        now_ms: u64,
+        signers: u128,
+        duration_ms: u64,
+    ) {
+        let (timing, min_ms) = (&context.timing, context.timing.repair_grace_ms);
+        let excess_ms = duration_ms.saturating_sub(timing.slow_round_ms);
+        let hold_ms = (self.get_hold_ms(now_ms) + excess_ms).min(timing.hold_limit_ms.end);
+        self.hold_end_ms = now_ms + hold_ms * 100 / HOLD_DECAY_PERCENT;
         self.last_quorum = signers;
         self.grace_ms = (2 * duration_ms)
             .max(self.grace_ms * 7 / 8)
             .clamp(min_ms, 2 * min_ms);
     }
 
-    /// Records a slow round that began at `sent_ms`, in which voters fetched batches of `fetched_lanes`.
-    pub fn record_slow_round(
-        &mut self,
-        context: &Context,
-        now_ms: u64,
-        sent_ms: u64,
-        fetched_lanes: &BTreeSet<usize>,
-    ) {
-        let bounds_ms = &context.timing.pessimistic_ms;
-        if let Some(optimistic_ms) = sent_ms.checked_sub(self.pessimistic_until_ms) {
-            let doubled_ms = u64::from(optimistic_ms < bounds_ms.start) * 2 * self.pessimistic_ms;
-            self.pessimistic_ms = doubled_ms.clamp(bounds_ms.start, bounds_ms.end);
-            self.pessimistic_until_ms = now_ms + self.pessimistic_ms;
-        }
-        self.pessimistic_until_ms = self.pessimistic_until_ms.max(now_ms + bounds_ms.start);
-        for lane in fetched_lanes {
-            self.demoted_until_ms[*lane] = now_ms + context.timing.demotion_ms;
-        }
+    /// Orders `lane` only from reports for a while, because its owner has not reached the voters.
+    pub fn demote_lane(&mut self, context: &Context, now_ms: u64, lane: usize) {
+        self.demoted_until_ms[lane] = now_ms + context.timing.demotion_ms;
     }
 
-    fn is_optimistic(&self, now_ms: u64, lane: usize) -> bool {
-        now_ms >= self.pessimistic_until_ms.max(self.demoted_until_ms[lane])
+    fn get_hold_ms(&self, now_ms: u64) -> u64 {
+        self.hold_end_ms.saturating_sub(now_ms) * HOLD_DECAY_PERCENT / 100
     }
 
-    pub fn needs_reports(&self, now_ms: u64) -> bool {
-        !(0..self.demoted_until_ms.len()).all(|lane| self.is_optimistic(now_ms, lane))
+    fn is_optimistic(&self, context: &Context, now_ms: u64, lane: usize) -> bool {
+        self.get_hold_ms(now_ms) < context.timing.hold_limit_ms.start
+            && now_ms >= self.demoted_until_ms[lane]
+    }
+
+    pub fn needs_reports(&self, context: &Context, now_ms: u64) -> bool {
+        !(0..self.demoted_until_ms.len()).all(|lane| self.is_optimistic(context, now_ms, lane))
     }
 
     /// Iterates over the batches of `lane` that voters can be expected to hold, like `iterate_due_times`:
@@ -130,9 +127,10 @@ impl Selector {
             .take_while(move |(sequence, _, slot)| {
                 // Voters receive a large batch at very different times.
                 let is_small = slot.weight <= context.limits.quota_bytes / 2;
+                let is_aged = now_ms >= slot.held_ms + self.get_hold_ms(now_ms);
                 Some(*sequence) <= reported_sequence
                     || slot.ready_ms.is_some_and(|ms| now_ms >= ms + self.grace_ms)
-                    || (is_small && self.is_optimistic(now_ms, lane))
+                    || (is_small && is_aged && self.is_optimistic(context, now_ms, lane))
                     || state.is_forked(now_ms)
             })
     }

@@ -12,6 +12,8 @@ pub struct Progress {
     pub view: View,
     pub committed_height: Height,
     pub is_voting: bool,
+    /// How long the sender's committed blocks wait for their execution.
+    pub execution_delay_ms: u16,
     /// For each lane in committee order, the sequence up to which the sender holds every batch.
     #[borsh(serialize_with = "write_numbers", deserialize_with = "read_numbers")]
     pub held_sequences: Vec<u64>,
@@ -90,7 +92,7 @@ mod tests {
 
     #[test]
     fn encode_each_list_at_the_width_of_its_largest_number() {
-        for (largest, expected_length) in [(0, 229), (255, 329), (256, 429), (u64::MAX, 1_029)] {
+        for (largest, expected_length) in [(0, 231), (255, 331), (256, 431), (u64::MAX, 1_031)] {
             let progress = Progress {
                 held_sequences: (1..=100).map(|index| largest / index).collect(),
                 echoes_ms: (0..100)

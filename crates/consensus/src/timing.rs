@@ -57,6 +57,8 @@ pub(crate) struct Timing {
     /// A certificate is broadcast by itself only if the next proposal is at least this far away.
     pub min_certificate_gain_ms: u64,
     pub block_request_ms: u64,
+    /// How long a member that has requested a block also gets the next ones.
+    pub subscription_ms: u64,
     /// How long an operator with a log waits for the slowest replies to its probe.
     pub probe_timeout_ms: u64,
     pub probe_resend_ms: u64,
@@ -85,6 +87,9 @@ pub(crate) struct Timing {
 
     /// The window holds this much time of the ordering rate.
     pub window_ms: u64,
+    /// An operator sheds its clients if its commits wait this long for their execution, for this long.
+    pub shedding_delay_ms: u64,
+    pub shedding_ms: u64,
     /// The window closes while a committed block has waited this long for its execution.
     pub max_execution_delay_ms: u64,
     /// The window shrinks after a write that takes this much longer than the shortest recent one.
@@ -102,9 +107,9 @@ pub(crate) struct Timing {
     pub batch_interval_ms: Range<u64>,
     /// A round is slow if it takes longer.
     pub slow_round_ms: u64,
-    /// How long only ready batches are ordered after a slow round. It doubles while that recurs.
-    pub pessimistic_ms: Range<u64>,
-    /// The same for a lane of which a voter had to fetch a batch in a slow round.
+    /// From a hold time of the lower bound on, only reported batches are ordered. It ends at the upper one.
+    pub hold_limit_ms: Range<u64>,
+    /// How long that applies to a lane of which an honest voter had to fetch a batch in a slow round.
     pub demotion_ms: u64,
     /// While the window is closed, a lane gets one batch this long after its last commit.
     pub starvation_ms: u64,
@@ -150,6 +155,7 @@ impl Timing {
             resend_ms: step_ms * 5 / 2,
             min_certificate_gain_ms: step_ms / 5,
             block_request_ms: step_ms,
+            subscription_ms: PERIOD_MS,
             probe_timeout_ms: 5 * step_ms,
             probe_resend_ms: 2 * step_ms,
 
@@ -166,6 +172,8 @@ impl Timing {
             lane_restart_ms: 7 * step_ms,
 
             window_ms: timeout_ms * 5 / 3,
+            shedding_delay_ms: timeout_ms * 2 / 5,
+            shedding_ms: PERIOD_MS / 4,
             max_execution_delay_ms: timeout_ms / 2,
             max_write_excess_ms: timeout_ms.max(PERIOD_MS * 3 / 10) / 5,
             load_ms: PERIOD_MS,
@@ -174,7 +182,7 @@ impl Timing {
             max_allowance_ms: 3 * round_ms,
             batch_interval_ms: round_ms / 2..2 * round_ms,
             slow_round_ms: round_ms * 3 / 2,
-            pessimistic_ms: PERIOD_MS / 2..8 * PERIOD_MS,
+            hold_limit_ms: 3 * step_ms..4 * step_ms,
             demotion_ms: 15 * PERIOD_MS,
             starvation_ms: PERIOD_MS,
             fork_report_ms: PERIOD_MS / 2,

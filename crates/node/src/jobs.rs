@@ -12,8 +12,9 @@ use prometheus_client::{
 };
 use vidalia_types::{Job, Queue};
 
-/// The niceness of `Verify`, `Execute` and `Secrets` threads, of which some are always runnable on a saturated machine.
-/// A vote passes through the core and the log several times, and would wait for them each time.
+/// The niceness of `Verify` and `Secrets` threads, of which some are always runnable on a saturated machine.
+/// A vote passes through the core and the log several times, and would wait for them each time. `Execute`
+/// keeps its priority: a slow machine then delays the next block, instead of every signature.
 const WORKER_NICENESS: i32 = 4;
 /// The niceness of `Background`, `Transfer` and `Archive` threads: a tenth of a worker's CPU share.
 const BACKGROUND_NICENESS: i32 = WORKER_NICENESS + 10;
@@ -105,10 +106,10 @@ impl<T: 'static> JobPools<T> {
                             Queue::Background | Queue::Transfer | Queue::Archive => {
                                 lower_thread_priority()
                             }
-                            Queue::Verify | Queue::Execute | Queue::Secrets | Queue::Escrow => {
+                            Queue::Verify | Queue::Secrets | Queue::Escrow => {
                                 add_niceness(WORKER_NICENESS)
                             }
-                            Queue::Log | Queue::SignedBlock => {}
+                            Queue::Log | Queue::SignedBlock | Queue::Execute => {}
                         }
                         while let Some((job, submitted_at)) = jobs.take_job() {
                             run_job(job, submitted_at);
@@ -194,6 +195,7 @@ mod tests {
             (Queue::Transfer, (normal + BACKGROUND_NICENESS).min(19)),
             (Queue::Verify, (normal + WORKER_NICENESS).min(19)),
             (Queue::Log, normal),
+            (Queue::Execute, normal),
         ] {
             pools.submit_job(Job::new(queue, "niceness", get_niceness));
             assert_eq!(results.recv_timeout(TIMEOUT), Ok(expected));

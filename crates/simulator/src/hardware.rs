@@ -10,7 +10,7 @@ pub struct Hardware {
     pub cpu_millicores: u64,
     /// The time that work takes on the fastest and the slowest machine. Most are near the first.
     pub cost_percents: (u64, u64),
-    /// The CPU share of a verification or execution thread, relative to that of the core.
+    /// The CPU share of a verification thread, relative to that of the core.
     pub worker_weight_percent: u64,
     /// CPU time of the execution of one request, which grows with the state.
     pub execution_ns: u64,

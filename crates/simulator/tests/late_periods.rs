@@ -7,7 +7,7 @@ use vidalia_simulator::{
     Scenario, Setup, StallMode, Violation, WithholdingMode, run_load_test, run_scenario,
 };
 use vidalia_types::{
-    OperatorId,
+    OperatorId, Recipient,
     limits::{MAX_CHECKPOINT_LAG_MS, PERIOD_MS},
 };
 
@@ -174,7 +174,20 @@ fn replace_faulty_leader_on_time_after_an_outage_in_which_it_left_and_returned()
         }
     });
     cluster.run_for(24_000)?;
-    cluster.run_until(300_000, |cluster| has_long_timeout(cluster, faulty))?;
+    let epoch = cluster
+        .get_governance(observer)
+        .unwrap()
+        .get_committee()
+        .epoch;
+    // Without its notices, the outage could rest in one of its views before the timeout is long.
+    cluster.run_until(300_000, |cluster| {
+        let status = cluster.get_frontend(observer).unwrap().get_status();
+        let body = Body::ComplaintNotice(status.consensus.as_ref().unwrap().view);
+        let message = Message::Consensus(vidalia_consensus::Message { epoch, body });
+        has_long_timeout(cluster, faulty)
+            || (cluster.inject_message(faulty, Recipient::All, &message)).is_err()
+    })?;
+    assert!(has_long_timeout(&cluster, faulty));
     cluster.start_operator(absent)?;
     cluster.run_until_checkpoint(&[observer].into(), PERIOD_MS + MAX_CHECKPOINT_LAG_MS)
 }

@@ -228,20 +228,26 @@ fn use_every_honest_operator_although_copies_are_answered_out_of_order() {
     runs.assert_proof_latency(MAX_DEGRADED_PROOF_MS);
 }
 
-#[test]
-#[should_panic(expected = "known issue: faulty leaders in a row delay proofs on a lossy network")]
-fn prove_on_time_on_a_lossy_network_in_another_order_of_leaders() {
-    for first_seed in (0..30).step_by(3) {
+fn check_other_order_of_leaders(first_seeds: [u64; 5]) {
+    for first_seed in first_seeds {
         let runs = Runs::run_case("degraded-banned", |test| {
             (test.requests_per_second, test.load_ms) = (45_000, 15_000);
             (test.seed, test.has_fixed_leaders) = (test.seed + first_seed, false);
         });
-        let proof_ms = runs.compute_max(|report| report.compute_proof_ms(.., 99));
         assert!(
-            proof_ms <= MAX_DEGRADED_PROOF_MS,
-            "known issue: faulty leaders in a row delay proofs on a lossy network: {proof_ms} ms"
+            runs.compute_max(|report| report.compute_proof_ms(.., 99)) <= MAX_DEGRADED_PROOF_MS
         );
     }
+}
+
+#[test]
+fn prove_on_time_in_another_order_of_leaders_in_seeds_0_to_14() {
+    check_other_order_of_leaders([0, 3, 6, 9, 12]);
+}
+
+#[test]
+fn prove_on_time_in_another_order_of_leaders_in_seeds_15_to_29() {
+    check_other_order_of_leaders([15, 18, 21, 24, 27]);
 }
 
 #[test]

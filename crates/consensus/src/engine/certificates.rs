@@ -2,14 +2,10 @@
 
 use std::sync::Arc;
 
-use rand::seq::IteratorRandom;
 use vidalia_types::{Block, BlockHash, Height, Now, QuorumCertificate, RestartId, Round};
 
 use super::Consensus;
 use crate::{Action, Body, CommittedBlock, Statement, chain::Chain, safety};
-
-/// Random signers of the highest certificate that are asked for a missing block each time.
-const BLOCK_REQUEST_PEER_COUNT: usize = 3;
 
 impl Consensus {
     /// Verifies and adopts `certificate` if it is news. Returns false if it is news but invalid.
@@ -112,20 +108,11 @@ impl Consensus {
         let Some(hash) = missing.filter(|_| !self.has_ended()) else {
             return;
         };
-        if self.adopt_relayed_block(now, hash) || now_ms < self.next_block_request_ms {
-            return;
-        }
-        self.next_block_request_ms = now_ms + self.context.timing.block_request_ms;
-        let signers = self.chain.highest.votes.signers;
-        let live = self
-            .peers
-            .iterate_live(now_ms, self.monitor.get_timeout_ms())
-            .map(|(member, _)| member);
-        for member in live
-            .filter(|member| signers >> member & 1 == 1)
-            .sample(&mut self.context.rng, BLOCK_REQUEST_PEER_COUNT)
-        {
-            self.context.send_message(member, Body::BlockRequest(hash));
+        if self.adopt_relayed_block(now, hash) {
+            self.renew_subscriptions(now_ms, hash);
+        } else if now_ms >= self.next_block_request_ms {
+            self.next_block_request_ms = now_ms + self.context.timing.block_request_ms;
+            self.request_block(now_ms, hash);
         }
     }
 
@@ -208,7 +195,7 @@ impl Consensus {
         self.persist_commit_certificate(&committed);
         for mut commit in committed {
             self.try_pass_newcomer_fence(commit.block.round);
-            self.unexecuted_ms.push_front(now_ms);
+            self.execution_delay.record_commit(now_ms);
             let passed_ms = self.commit_batches(now_ms, &mut commit);
             if commit.block.round.view == self.get_view() {
                 let highest = self.chain.get_block(&self.chain.highest.data.block_hash);

@@ -30,7 +30,7 @@ impl Consensus {
             Body::Batch(batch) => self.handle_batch(now_ms, sender, batch),
             Body::BatchRequest(queries) => {
                 let is_vote_awaited = (self.leader.as_mut())
-                    .is_some_and(|leader| leader.record_fetch(&self.context, &queries));
+                    .is_some_and(|leader| leader.record_fetch(&self.context, sender, &queries));
                 self.repair.serve_batches(
                     &mut self.context,
                     now_ms,
@@ -82,6 +82,7 @@ impl Consensus {
     }
 
     fn serve_block(&mut self, now_ms: u64, sender: usize, hash: BlockHash) {
+        self.record_subscription(now_ms, sender);
         let proposal = self
             .leader
             .as_ref()
@@ -303,6 +304,7 @@ impl Consensus {
         self.scheduler.update_required(&self.lanes);
         let hash = block.compute_hash(&self.context.local.registry_id);
         self.handle_block(now, block.clone());
+        self.relay_proposal(now_ms, &block);
         self.monitor.record_proposal();
         let candidate = Candidate {
             block,

@@ -5,26 +5,25 @@ mod certificates;
 mod handover;
 mod messages;
 mod newcomer;
+mod relay;
 mod takeover;
 mod views;
 mod witness;
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use vidalia_peers::RateLimiter;
 use vidalia_types::{
-    Block, BlockHash, BlsSignature, ChainPosition, Committee, Epoch, Height, LeaderSchedule, Now,
-    OperatorId, ParsedBatch, Round, SafetyState, View, split_payload,
+    BlsSignature, ChainPosition, Committee, Epoch, Height, LeaderSchedule, Now, OperatorId,
+    ParsedBatch, Round, SafetyState, View, split_payload,
 };
 
 use crate::{
     Action, Body, LocalOperator, MAX_UNEXECUTED_BLOCKS, Progress, VotedBlock,
     chain::Chain,
     context::Context,
+    execution_delay::ExecutionDelay,
     handover_votes::HandoverVotes,
     lanes::{Lanes, OwnLane, RecentRequests, Repair, Scheduler},
     latency::Latency,
@@ -101,8 +100,7 @@ pub struct Consensus {
     leader: Option<Leader>,
     /// This operator's part as the leader of the previous view.
     previous_leader: Option<Leader>,
-    /// The block of the highest round that each member has relayed.
-    relayed_blocks: Vec<Option<(BlockHash, Arc<Block>)>>,
+    relays: relay::Relays,
     pacemaker: Pacemaker,
     monitor: LeaderMonitor,
     latency: Latency,
@@ -122,8 +120,7 @@ pub struct Consensus {
     /// For each lane's owner, when a fork whose evidence is not new may be reported again.
     next_fork_reports_ms: BTreeMap<OperatorId, u64>,
     executed_height: Height,
-    /// When each block after `executed_height` committed.
-    unexecuted_ms: VecDeque<u64>,
+    execution_delay: ExecutionDelay,
     /// Whether an honest member's commits are so far ahead that clients are served sooner there.
     is_lagging: bool,
     /// The leader that gets a report in the packet of the next durable vote.
@@ -187,12 +184,12 @@ impl Consensus {
             schedule: start.schedule,
             certified_leader: None,
             previous_leader: None,
-            relayed_blocks: vec![None; member_count],
+            relays: relay::Relays::new(member_count),
             new_views: vec![None; member_count],
             request_budgets: RateLimiter::new(request_rate, request_rate),
             probe_budgets: RateLimiter::new(request_rate, request_rate),
             next_fork_reports_ms: BTreeMap::new(),
-            unexecuted_ms: VecDeque::new(),
+            execution_delay: ExecutionDelay::default(),
             is_lagging: false,
             unsynced_report: None,
             due_report: None,
@@ -260,8 +257,8 @@ impl Consensus {
         is_switch_ready: bool,
     ) {
         self.executed_height = height;
-        self.unexecuted_ms
-            .truncate(self.get_backlog_blocks() as usize);
+        let unexecuted_count = self.get_backlog_blocks() as usize;
+        (self.execution_delay).record_execution(now.monotonic_ms, unexecuted_count);
         self.schedule.clone_from(schedule);
         self.switch_ready_ms =
             is_switch_ready.then(|| self.switch_ready_ms.unwrap_or(now.monotonic_ms));
@@ -393,9 +390,9 @@ impl Consensus {
     }
 
     fn is_execution_behind(&self) -> bool {
-        (self.unexecuted_ms.back()).is_some_and(|ms| {
-            self.last_poll.monotonic_ms > ms + self.context.timing.max_execution_delay_ms
-        })
+        self.execution_delay
+            .get_wait_ms(self.last_poll.monotonic_ms)
+            > self.context.timing.max_execution_delay_ms
     }
 
     fn get_backlog_blocks(&self) -> u64 {
@@ -507,6 +504,7 @@ impl Consensus {
             view: self.get_view(),
             committed_height: self.chain.committed.height,
             is_voting: self.is_voting(),
+            execution_delay_ms: self.execution_delay.get_delay_ms(now_ms),
             held_sequences,
             sent_ms: now_ms as u16,
             echoes_ms: self.latency.list_echoes(&self.context, now_ms),
@@ -550,8 +548,12 @@ impl Consensus {
             self.lanes.scan_reports(&self.context, now_ms, &self.peers);
             let max_height =
                 Height(self.executed_height.0 + self.context.limits.max_backlog_blocks);
-            self.is_lagging = self.chain.committed.height > max_height
-                || self.is_honest_member_above(now_ms, max_height);
+            let reports = (self.peers).iterate_live(now_ms, self.context.timing.max_report_age_ms);
+            let delays_ms = reports.map(|(_, progress)| progress.execution_delay_ms);
+            self.is_lagging =
+                (self.execution_delay).update_shedding(&self.context.timing, now_ms, delays_ms)
+                    || self.chain.committed.height > max_height
+                    || self.is_honest_member_above(now_ms, max_height);
         }
         let compute_delay_ms = || self.latency.compute_queue_delay_ms(&self.context, now_ms);
         self.own_lane

@@ -81,22 +81,23 @@ impl Consensus {
         if block.height <= self.chain.committed.height || block.batches.len() > MAX_BLOCK_BATCHES {
             return;
         }
-        let kept = &mut self.relayed_blocks[sender];
+        self.handle_block(now, block.clone());
+        self.handle_certificate(now, sender, &block.parent);
+        // The parent may be the previous block of `sender`.
+        self.request_missing_block(now);
+        let kept = &mut self.relays.blocks[sender];
         if kept
             .as_ref()
             .is_none_or(|(_, kept)| kept.round < block.round)
         {
             let hash = block.compute_hash(&self.context.local.registry_id);
-            *kept = Some((hash, block.clone()));
+            *kept = Some((hash, block));
         }
-        let parent = block.parent;
-        self.handle_block(now, block);
-        self.handle_certificate(now, sender, &parent);
     }
 
     /// Stores a relayed block that has become a missing ancestor of the highest certificate.
     pub(super) fn adopt_relayed_block(&mut self, now: Now, missing: BlockHash) -> bool {
-        let mut blocks = self.relayed_blocks.iter().flatten();
+        let mut blocks = self.relays.blocks.iter().flatten();
         let block = blocks.find(|(hash, _)| *hash == missing).cloned();
         block
             .map(|(_, block)| self.handle_block(now, block))

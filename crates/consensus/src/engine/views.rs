@@ -122,12 +122,25 @@ impl Consensus {
             .persist_state(&self.safety, None, Some((self.get_leader_member(), body)));
     }
 
+    /// Returns whether `member` has recently forked its lane or sent an invalid batch. More than `f`
+    /// such members have rather lost their logs together, and one of them must be able to lead.
+    fn is_known_faulty(&self, now_ms: u64, member: usize) -> bool {
+        let has_misbehaved = |member: &usize| {
+            self.lanes.lanes[*member].is_forked(now_ms)
+                || self.scheduler.is_banned(&self.context, now_ms, *member)
+        };
+        let members = 0..self.context.get_member_count();
+        has_misbehaved(&member)
+            && members.filter(has_misbehaved).count() <= self.context.committee.get_fault_limit()
+    }
+
     fn observe_leader(&self, now: Now) -> Observations {
         let (context, now_ms, leader) = (&self.context, now.monotonic_ms, self.get_leader_member());
-        let is_leader_voting = self
+        let is_leader_usable = self
             .peers
             .get_progress(leader)
-            .is_none_or(|progress| progress.is_voting);
+            .is_none_or(|progress| progress.is_voting)
+            && !self.is_known_faulty(now_ms, leader);
         // Faulty members can reset the backoff of one honest operator after another. Once an undisturbed
         // backoff would have reached its limit, the shortest timeout therefore ends no view.
         let view_count = self
@@ -141,7 +154,7 @@ impl Consensus {
             leader_silence_ms: if Some(leader) == context.own_member {
                 Some(0)
             } else {
-                is_leader_voting.then(|| self.peers.get_silence_ms(now_ms, leader))
+                is_leader_usable.then(|| self.peers.get_silence_ms(now_ms, leader))
             },
             closing_lag_ms: self.get_closing_lag_ms(now),
             switch_ready_ms: self.switch_ready_ms,

@@ -133,7 +133,7 @@ fn order_batches_within_equal_share_before_large_ones() {
 
 #[test]
 fn order_lane_from_reports_after_slow_fetch() {
-    for (round_ms, expected_count) in [(0, 1), (200, 0)] {
+    for (round_ms, last_fetcher, expected_count) in [(0, 2, 1), (200, 1, 1), (200, 2, 0)] {
         let mut harness = Harness::start_fresh(0);
         let [first, second] = [1, 2].map(|sequence| build_batch(1, sequence, &build_request(0, 0)));
         harness.deliver_message(1, Body::Batch(first.clone()));
@@ -144,7 +144,9 @@ fn order_lane_from_reports_after_slow_fetch() {
             sequence: 1,
             digest: Some(build_reference(&first).digest),
         };
-        harness.deliver_message(2, Body::BatchRequest(vec![query]));
+        for fetcher in 1..=last_fetcher {
+            harness.deliver_message(fetcher, Body::BatchRequest(vec![query]));
+        }
         harness.deliver_message(1, Body::Batch(second));
         harness.advance_time(round_ms);
         let next = finish_round(&mut harness, &block);
@@ -172,7 +174,7 @@ fn order_lane_from_reports_after_slow_fetch() {
 
 #[test]
 fn order_backlog_from_reports_after_slow_round() {
-    for (round_ms, expected_count) in [(0, 3), (200, 2)] {
+    for (round_ms, expected_count) in [(0, 3), (200, 3), (500, 2)] {
         let mut harness = Harness::start_fresh(0);
         open_view(&mut harness);
         let block = take_proposal(&mut harness).unwrap();
@@ -194,6 +196,20 @@ fn order_backlog_from_reports_after_slow_round() {
             count_batches(&finish_round(&mut harness, &block), 1),
             expected_count
         );
+    }
+}
+
+#[test]
+fn hold_new_batches_back_for_the_excess_of_a_slow_round() {
+    for (round_ms, age_ms, expected_count) in [(150, 0, 1), (300, 100, 0), (300, 200, 1)] {
+        let mut harness = Harness::start_fresh(0);
+        open_view(&mut harness);
+        let block = take_proposal(&mut harness).unwrap();
+        harness.advance_time(round_ms - age_ms);
+        harness.deliver_message(1, Body::Batch(build_batch(1, 1, &build_request(0, 0))));
+        harness.advance_time(age_ms);
+        let next = finish_round(&mut harness, &block);
+        assert_eq!(next.batches.len(), expected_count, "{round_ms}, {age_ms}");
     }
 }
 
@@ -396,15 +412,15 @@ fn let_small_batch_wait_only_for_due_batches_of_a_flood() {
     assert!(index.is_some_and(|index| index <= 2 * 23), "{index:?}");
 }
 
-/// Operator 2 votes but does not report the batch, which is ready through operator 3.
+/// Operator 2 votes but does not report the large batch, which is ready through operator 3.
 #[test]
 fn wait_longer_for_reports_of_the_last_quorum_after_a_long_round() {
     for (round_ms, expected_delay_ms) in [(160, 300..500), (400, 500..700)] {
-        let mut harness = Harness::start_fresh(0);
+        let mut harness = Harness::start_with_rate(0, 500);
         open_view(&mut harness);
         let mut block = take_proposal(&mut harness).unwrap();
         let start_ms = block.timestamp_ms;
-        harness.deliver_message(1, Body::Batch(build_batch(1, 1, &build_request(0, 0))));
+        harness.deliver_message(1, Body::Batch(build_batch(1, 1, &build_request(0, 10_000))));
         harness.deliver_reports(&[1, 3], [0, 1, 0, 0]);
         harness.advance_time(round_ms);
         while block.batches.is_empty() && block.timestamp_ms < start_ms + 1_000 {

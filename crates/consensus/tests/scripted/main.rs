@@ -4,6 +4,7 @@ mod backlog;
 mod bounds;
 mod flow_control;
 mod harness;
+mod laggards;
 mod lanes;
 mod leading;
 mod links;

@@ -47,6 +47,22 @@ fn skip_silent_successor_without_timeout() {
 }
 
 #[test]
+fn complain_at_once_about_leader_with_a_forked_lane_unless_more_than_f_have_forked() {
+    for (lanes, expected_complaint) in [(0..1, true), (1..2, false), (0..2, false)] {
+        let mut harness = Harness::start_fresh(3);
+        let block = harness.extend_chain(None, 3, 100);
+        for lane in lanes.clone() {
+            for nonce in [0, 1] {
+                let batch = build_batch(lane, 1, &build_request(nonce, 0));
+                harness.deliver_message(lane, Body::Batch(batch));
+            }
+        }
+        harness.extend_chain(Some(block), 1, 100);
+        assert_eq!(harness.has_complained(), expected_complaint, "{lanes:?}");
+    }
+}
+
+#[test]
 fn complain_about_leader_that_is_barely_on_time() {
     for (interval_ms, is_slow) in [(200, false), (400, true)] {
         let mut harness = Harness::start_fresh(3);

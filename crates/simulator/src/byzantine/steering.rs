@@ -33,6 +33,9 @@ pub(super) struct Steering {
     voting_report_ms: BTreeMap<OperatorId, u64>,
     /// Indices of the faults that have had a faulty leader.
     finished_faults: BTreeSet<usize>,
+    /// Indices of the faults whose leader has led before the onset. Operators replace one that they
+    /// know to be faulty at once, so it gets the lead again only at the onset.
+    early_faults: BTreeSet<usize>,
     /// The latest complaint of each wrapper.
     complaints: BTreeMap<OperatorId, ((Epoch, View), BlsSignature)>,
     resend_ms: u64,
@@ -103,8 +106,11 @@ impl Steering {
             if now.unix_ms + MAX_REPORT_AGE_MS >= get_onset_ms(fault) {
                 self.finished_faults.insert(index);
             }
+            self.early_faults.insert(index);
             return None;
         }
+        let is_due =
+            is_due && (now.unix_ms >= get_onset_ms(fault) || !self.early_faults.contains(&index));
         let view = self.find_view_before_faulty_leader(fault, now, own, current)?;
         self.send_complaint(now, own, view);
         if !is_due || self.certified == Some((own.epoch, view)) {

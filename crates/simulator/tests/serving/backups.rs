@@ -180,6 +180,10 @@ fn check_fork_adoption_after(
     let (restored, intact) = (list_operators(0..3), OperatorId(3));
     let copy_disks = |id: &OperatorId| cluster.get_disks(*id).copy_files();
     let backups = Vec::from_iter(restored.iter().map(copy_disks));
+    // No lost block is in the last period of the backups, which the fork signs again.
+    stop_operators(&mut cluster, &list_operators(0..4));
+    cluster.run_for(4_000).unwrap();
+    start_operators(&mut cluster, &list_operators(0..4)).unwrap();
     cluster.run_for(5_000).unwrap();
     stop_operators(&mut cluster, &list_operators(0..4));
     for (id, backup) in restored.iter().zip(backups) {

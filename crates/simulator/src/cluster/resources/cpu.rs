@@ -66,7 +66,7 @@ impl<T> Cpu<T> {
     fn get_weight(&self, pool: ThreadPool) -> u64 {
         match pool {
             _ if self.worker_weight == NORMAL_WEIGHT => NORMAL_WEIGHT,
-            ThreadPool::Jobs(Queue::Verify | Queue::Execute) => self.worker_weight,
+            ThreadPool::Jobs(Queue::Verify) => self.worker_weight,
             ThreadPool::Jobs(Queue::Background | Queue::Transfer) => self.worker_weight / 10,
             _ => NORMAL_WEIGHT,
         }

@@ -117,6 +117,7 @@ fn encode_consensus_messages() -> Samples {
         view,
         committed_height: HEIGHT,
         is_voting: true,
+        execution_delay_ms: 26,
         held_sequences: vec![20],
         sent_ms: 21,
         echoes_ms: vec![Some(22), None],
