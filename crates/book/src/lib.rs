@@ -34,7 +34,9 @@ pub use entry::{Entry, TermsFields, get_issue_unit, parse_terms};
 pub use error::{RowError, TableError, ValueError};
 pub use export::{ExportWriter, is_export};
 pub use format::{BushelWeight, DateOrder, DecimalSeparator, FileFormat, TextEncoding};
-pub use receipt_number::{build_number_key, build_ungrouped_key, parse_receipt_number};
+pub use receipt_number::{
+    build_number_key, build_ungrouped_key, compute_number_fingerprint, parse_receipt_number,
+};
 pub use records::Row;
 pub use table::ParsedFile;
 pub use text::{has_text_marker, parse_text};

@@ -1,5 +1,7 @@
 //! The numbers that a warehouse gives its receipts, and when two of them are the same.
 
+use vidalia_types::hash_parts;
+
 use crate::{
     ValueError,
     number::split_exponent,
@@ -52,4 +54,11 @@ pub fn build_ungrouped_key(receipt_number: &str) -> String {
     } else {
         build_number_key(&ungrouped)
     }
+}
+
+/// Returns the value under which operators index `receipt_number`. Numbers with one key, or that
+/// differ only in thousands separators, share it. It has 53 bits, which every JSON parser reads.
+pub fn compute_number_fingerprint(receipt_number: &str) -> u64 {
+    let hash = hash_parts(&[build_ungrouped_key(receipt_number).as_bytes()]);
+    u64::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes")) >> 11
 }

@@ -142,7 +142,9 @@ fn classify_workflow_error(error: &WorkflowError) -> ExitStatus {
         | CancelledNumber(_)
         | RefusedEntry(_) => ExitStatus::Rejected,
         InvalidEntry(_) | InvalidParts(_) | ExistingFile(_) | BoundKey(_) => ExitStatus::Usage,
-        ForeignReceipt { .. } | ExportExpired { .. } => ExitStatus::Unavailable,
+        IncompleteExport(_) | ForeignReceipt { .. } | ExportExpired { .. } => {
+            ExitStatus::Unavailable
+        }
         Io(_) | Storage(_) | PeriodOutOfRange(_) | ChangedReceipt(_) => ExitStatus::Failed,
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{
     fmt::Display,
-    io::{ErrorKind, Write, stderr, stdout},
+    io::{self, BufWriter, ErrorKind, Write, stderr, stdout},
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::{Duration, Instant},
 };
@@ -38,6 +38,29 @@ impl Output {
             HAS_OUTPUT_FAILED.store(true, Relaxed);
             print_diagnostic(format_args!(
                 "error: cannot write this result to standard output: {error}\n{line}"
+            ));
+        }
+    }
+
+    /// Like `print_result`, for a result that is too large to keep in memory. After a failure it is lost.
+    pub fn stream_result(
+        self,
+        json: &impl Serialize,
+        write_text: impl FnOnce(&mut dyn Write) -> io::Result<()>,
+    ) {
+        let mut writer = BufWriter::new(stdout().lock());
+        let result = match self {
+            Self::Text => write_text(&mut writer),
+            Self::Json => serde_json::to_writer(&mut writer, json).map_err(io::Error::from),
+        };
+        if let Err(error) = result
+            .and_then(|()| writeln!(writer))
+            .and_then(|()| writer.flush())
+            && error.kind() != ErrorKind::BrokenPipe
+        {
+            HAS_OUTPUT_FAILED.store(true, Relaxed);
+            print_diagnostic(format_args!(
+                "error: cannot write the result to standard output: {error}"
             ));
         }
     }

@@ -44,6 +44,7 @@ mod records;
 mod request;
 mod request_status;
 mod signing;
+mod site_lookups;
 mod sites;
 mod submission;
 mod tally;

@@ -1,16 +1,17 @@
 //! Batch proofs, the collateral check and portfolio proofs.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::RangeInclusive, pin::pin};
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use vidalia_types::{
-    AccountId, AccountProof, Period, ReceiptId,
+    ACCOUNTS_PER_COUNTS_LEAF, AccountId, AccountProof, CountsProof, Period, ReceiptId,
     api::{MAX_PROOF_RECEIPTS, ReceiptsRequest},
     encode,
     limits::FORMAT_VERSION,
+    queries::{IdCursor, IdPage},
 };
 use vidalia_verify::{
-    BatchProof, Freshness, PortfolioListing, PortfolioProof, ProofPage, VerifyError,
+    BatchProof, Freshness, PortfolioListing, PortfolioProof, PortfolioTally, ProofPage, VerifyError,
 };
 
 use crate::{
@@ -50,10 +51,9 @@ impl Client {
         let ids = Vec::from_iter(BTreeSet::from_iter(ids.iter().copied()));
         let (first_ids, other_ids) = ids.split_at(ids.len().min(MAX_PROOF_RECEIPTS));
         let mut proof = self.fetch_batch_page(first_ids, target).await?;
-        (proof.pages).extend(
-            self.fetch_batch_pages(other_ids, proof.checkpoint.period)
-                .await?,
-        );
+        let window = DownloadWindow::default();
+        let other_pages = self.stream_batch_pages(other_ids, proof.checkpoint.period, &window);
+        proof.pages.extend(other_pages.try_concat().await?);
         Ok(proof)
     }
 
@@ -72,21 +72,20 @@ impl Client {
         Ok(proof)
     }
 
-    async fn fetch_batch_pages(
-        &self,
-        ids: &[ReceiptId],
+    fn stream_batch_pages<'a>(
+        &'a self,
+        ids: &'a [ReceiptId],
         period: Period,
-    ) -> Result<Vec<ProofPage>, ReadError> {
-        let window = DownloadWindow::default();
-        let fetch_page =
-            |ids| window.run_page(self.fetch_batch_page(ids, ProofTarget::Period(period)));
-        stream::iter(Vec::from_iter(
-            ids.chunks(MAX_PROOF_RECEIPTS).map(fetch_page),
-        ))
-        .buffered(MAX_CONCURRENT_PAGES)
-        .map_ok(|proof| proof.pages)
-        .try_concat()
-        .await
+        window: &'a DownloadWindow,
+    ) -> impl Stream<Item = Result<Vec<ProofPage>, ReadError>> + 'a {
+        let fetch_page = move |start: usize| {
+            let ids = &ids[start..ids.len().min(start + MAX_PROOF_RECEIPTS)];
+            window.run_page(self.fetch_batch_page(ids, ProofTarget::Period(period)))
+        };
+        stream::iter((0..ids.len()).step_by(MAX_PROOF_RECEIPTS))
+            .map(fetch_page)
+            .buffered(MAX_CONCURRENT_PAGES)
+            .map_ok(|proof| proof.pages)
     }
 
     async fn fetch_batch_page(
@@ -123,6 +122,18 @@ impl Client {
         account: AccountId,
         target: ProofTarget,
     ) -> Result<PortfolioProof, ReadError> {
+        let (mut proof, pages) = self.stream_portfolio(account, target).await?;
+        proof.receipts.pages = pages;
+        Ok(proof)
+    }
+
+    /// Like [`Client::fetch_portfolio`], but adds each page to an `S` as it arrives, and returns the
+    /// proof without pages. The client itself holds 8 bytes for each receipt.
+    pub async fn stream_portfolio<S: Default + Extend<ProofPage>>(
+        &self,
+        account: AccountId,
+        target: ProofTarget,
+    ) -> Result<(PortfolioProof, S), ReadError> {
         let account = self.fetch_account_proof(account, target).await?;
         match self.assemble_portfolio(&account, false).await {
             // A false id shows only in its proof. Agreement lets no second operator cost a download.
@@ -131,42 +142,28 @@ impl Client {
         }
     }
 
-    async fn assemble_portfolio(
+    async fn assemble_portfolio<S: Default + Extend<ProofPage>>(
         &self,
-        &AccountProof {
-            checkpoint,
-            state,
-            leaf,
-            ..
-        }: &AccountProof,
+        proof: &AccountProof,
         needs_agreement: bool,
-    ) -> Result<PortfolioProof, ReadError> {
-        let (account, mut period) = (leaf.id, checkpoint.period);
-        let PortfolioListing {
-            counts,
-            receipts: ids,
-        } = loop {
-            period = period.get_next();
-            let listing = self
-                .fetch_portfolio_listing(account, period, needs_agreement)
-                .await?;
-            // A period without a block repeats the state.
-            if listing.counts.checkpoint.root != checkpoint.root {
-                break listing;
-            }
-        };
-        ReadError::require(ids.iter().all(|id| id.0 < state.receipts.size), || {
-            "a listed receipt does not exist".to_owned()
-        })?;
-        let (format_version, pages) = (
-            FORMAT_VERSION,
-            self.fetch_batch_pages(&ids, checkpoint.period).await?,
-        );
+    ) -> Result<(PortfolioProof, S), ReadError> {
+        let (account, checkpoint) = (proof.leaf.id, proof.checkpoint);
+        let (counts, ids) = self.fetch_portfolio_ids(proof, needs_agreement).await?;
+        let (window, mut tally) = (DownloadWindow::default(), PortfolioTally::new(account));
+        let mut downloads = pin!(self.stream_batch_pages(&ids, checkpoint.period, &window));
+        let mut all_pages = S::default();
+        while !tally.has_foreign_receipt()
+            && let Some(pages) = downloads.try_next().await?
+        {
+            pages.iter().for_each(|page| tally.add_verified_page(page));
+            all_pages.extend(pages);
+        }
+        let format_version = FORMAT_VERSION;
         let receipts = BatchProof {
             format_version,
             checkpoint,
-            state,
-            pages,
+            state: proof.state,
+            pages: Vec::new(),
         };
         let proof = PortfolioProof {
             format_version,
@@ -177,46 +174,107 @@ impl Client {
         let freshness = Freshness::Period(checkpoint.period);
         (self
             .get_verifier()
-            .verify_portfolio_proof(&proof, account, freshness))
+            .verify_portfolio_tally(&proof, tally, freshness))
         .map_err(|error| ReadError::Inconsistent(error.to_string()))?;
-        Ok(proof)
+        Ok((proof, all_pages))
     }
 
-    /// Returns the counts of `account` that the checkpoint of `period` proves, with as many ids. With
-    /// `needs_agreement`, more operators state those ids than can be faulty.
+    /// Returns the counts of the account of `proof` in that state, and as many ascending ids.
+    async fn fetch_portfolio_ids(
+        &self,
+        proof: &AccountProof,
+        needs_agreement: bool,
+    ) -> Result<(CountsProof, Vec<ReceiptId>), ReadError> {
+        let (account, mut period) = (proof.leaf.id, proof.checkpoint.period.get_next());
+        let (mut ids, mut cursor) = (Vec::new(), Some(ReceiptId(0)));
+        loop {
+            let read =
+                self.fetch_portfolio_listing(account, IdCursor { cursor }, period, needs_agreement);
+            let PortfolioListing {
+                counts,
+                receipts,
+                next_cursor,
+            } = read.await?;
+            // A period without a block repeats the state.
+            if counts.checkpoint.root == proof.checkpoint.root {
+                period = period.get_next();
+                continue;
+            }
+            ids.extend(receipts);
+            let bounds = get_count_bounds(&counts, account);
+            let is_plausible = ids.last().is_none_or(|id| id.0 < proof.state.receipts.size)
+                && ids.len() <= *bounds.end()
+                && (next_cursor.is_some() || bounds.contains(&ids.len()));
+            ReadError::require(is_plausible, || {
+                format!("expected {bounds:?} ids that exist")
+            })?;
+            cursor = next_cursor;
+            if cursor.is_none() {
+                return Ok((counts, ids));
+            }
+        }
+    }
+
+    /// Returns the counts of `account` that the checkpoint of `period` proves, with a page of its ids,
+    /// or without a cursor with all. With `needs_agreement`, more operators state those ids than can
+    /// be faulty.
     pub async fn fetch_portfolio_listing(
         &self,
         account: AccountId,
+        IdCursor { cursor }: IdCursor,
         period: Period,
         needs_agreement: bool,
     ) -> Result<PortfolioListing, ReadError> {
-        let path = format!("/v1/accounts/{account}/portfolio?period={period}&wait_ms={WAIT_MS}");
+        let mut path =
+            format!("/v1/accounts/{account}/portfolio?period={period}&wait_ms={WAIT_MS}");
+        path.extend(cursor.map(|cursor| format!("&cursor={cursor}")));
         let build_read = |_| Read::from_path(&path).with_optional_data();
         let read = self.run_proved_read(ProofTarget::Period(period), build_read, |_, body| {
             let listing: PortfolioListing = parse_json(body).map_err(Verdict::Invalid)?;
-            let (proof, ids) = (&listing.counts, &listing.receipts);
+            let proof = &listing.counts;
             Freshness::Period(period).check_period(proof.checkpoint.period)?;
-            let counts = self.get_verifier().verify_counts_proof(
+            (self.get_verifier()).verify_counts_proof(
                 proof,
                 account,
                 proof.commitment.state_root,
             )?;
-            let (held, pledged) = (counts.held as usize, counts.pledged as usize);
-            if !(held.max(pledged)..=held + pledged).contains(&ids.len())
-                || !ids.is_sorted_by(|left, right| left < right)
-            {
-                let description = format!(
-                    "expected the ascending ids of {held} held and {pledged} pledged receipts"
-                );
+            if !is_plausible_listing(&listing, account, cursor) {
+                let bounds = get_count_bounds(proof, account);
+                let description = format!("expected the ascending ids of {bounds:?} receipts");
                 return Err(Verdict::Invalid(description));
             }
             Ok((listing, period))
         });
         let mut listing = read.await?;
         if needs_agreement {
-            let select = |listing: PortfolioListing| listing.receipts;
-            listing.receipts = self.fetch_agreed_json(&path, select).await?;
+            let select = |listing: PortfolioListing| (listing.receipts, listing.next_cursor);
+            (listing.receipts, listing.next_cursor) = self.fetch_agreed_json(&path, select).await?;
         }
         Ok(listing)
     }
+}
+
+/// Returns the possible numbers of receipts of `account`, which may hold one and have it in pledge.
+fn get_count_bounds(proof: &CountsProof, account: AccountId) -> RangeInclusive<usize> {
+    let counts = proof.leaf.counts[account.0 as usize % ACCOUNTS_PER_COUNTS_LEAF];
+    let (held, pledged) = (counts.held as usize, counts.pledged as usize);
+    held.max(pledged)..=held + pledged
+}
+
+fn is_plausible_listing(
+    listing: &PortfolioListing,
+    account: AccountId,
+    cursor: Option<ReceiptId>,
+) -> bool {
+    let (ids, next_cursor) = (&listing.receipts, listing.next_cursor);
+    let is_whole = cursor.is_none_or(|first| first.0 == 0 && next_cursor.is_none());
+    let has_order = match cursor {
+        Some(first) => IdPage {
+            receipts: ids.clone(),
+            next_cursor,
+        }
+        .is_well_formed(first, 1 << u32::BITS),
+        None => next_cursor.is_none() && ids.is_sorted_by(|left, right| left < right),
+    };
+    has_order && (!is_whole || get_count_bounds(&listing.counts, account).contains(&ids.len()))
 }

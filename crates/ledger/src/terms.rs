@@ -15,7 +15,7 @@ pub(crate) const TERMS_CHUNK_LEVEL: u32 = 11;
 pub const TERMS_PER_CHUNK: u64 = 1 << TERMS_CHUNK_LEVEL;
 
 /// Returns the indexes in the group of `index`, in a tree of `terms_count` leaves.
-fn get_group_range(index: u64, terms_count: u64) -> Range<u64> {
+pub(crate) fn get_group_range(index: u64, terms_count: u64) -> Range<u64> {
     let start = index >> TERMS_GROUP_LEVEL << TERMS_GROUP_LEVEL;
     start..terms_count.min(start + (1 << TERMS_GROUP_LEVEL))
 }

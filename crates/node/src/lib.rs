@@ -39,6 +39,7 @@ mod metered_scheme;
 mod metrics;
 pub mod mirror_metrics;
 mod node;
+mod number_index;
 pub mod preflight;
 mod stage_trace;
 pub mod transport;

@@ -121,7 +121,8 @@ pub fn run_node<C: Core>(
         directories.bulk.clone(),
         &config.queries,
     )?;
-    let api_router = build_api_router(handle.clone(), genesis, config, history, &secrets)?;
+    let bulk = directories.bulk.clone();
+    let api_router = build_api_router(handle.clone(), genesis, config, history, bulk, &secrets)?;
     runtime.spawn(serve_until_shutdown(
         api_listener,
         wrap_router(api_router),

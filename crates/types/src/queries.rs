@@ -5,6 +5,8 @@
 //! |---|---|---|
 //! | `GET /v1/accounts/{id}/receipts` | [`PageQuery`], `ProofQuery`, [`DigestQuery`] | [`ReceiptPage`] |
 //! | `GET /v1/sites/{id}/receipts` | the same | [`ReceiptPage`] |
+//! | `GET /v1/sites/{id}/active` | [`IdCursor`], `ProofQuery`, [`DigestQuery`] | [`IdPage`] |
+//! | `GET /v1/sites/{id}/numbers` | [`NumberQuery`] | [`NumberMatches`] |
 //! | `GET /v1/sites/{id}/serials` | [`SerialRange`], `ProofQuery` | `ReceiptsRequest` |
 //! | `GET /v1/receipts/{id}/history` | [`PageQuery`], [`CursorPeriodQuery`], [`HeightRange`], [`DigestQuery`] | [`ChangePage`] |
 //! | `GET /v1/changes` | the same, and [`ChangeFilter`] | [`ChangePage`] |
@@ -22,6 +24,10 @@ use crate::{
 pub const DEFAULT_PAGE_LENGTH: usize = 100;
 /// Most receipts in a [`ReceiptPage`].
 pub const MAX_PAGE_RECEIPTS: usize = 1_000;
+/// Most ids in an [`IdPage`].
+pub const MAX_PAGE_IDS: usize = 65_536;
+/// Most serials in [`NumberMatches`].
+pub const MAX_NUMBER_MATCHES: usize = 64;
 /// Most changes in a [`ChangePage`].
 pub const MAX_PAGE_CHANGES: usize = 5_000;
 /// Most accounts in [`ChangeFilter::released_by`].
@@ -86,6 +92,68 @@ pub struct AnswerDigest {
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct SuspendedSites {
     pub sites: Vec<crate::SiteId>,
+}
+
+/// Selects a page of ids.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
+pub struct IdCursor {
+    /// 0, or the `next_cursor` of the previous page.
+    pub cursor: Option<ReceiptId>,
+}
+
+/// Ascending receipt ids.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
+pub struct IdPage {
+    pub receipts: Vec<ReceiptId>,
+    /// Null on the last page, which is the only one with fewer than 65,536 ids.
+    pub next_cursor: Option<ReceiptId>,
+}
+
+impl IdPage {
+    /// Returns the page with the first of the ascending `ids`.
+    pub fn new(mut ids: Vec<ReceiptId>) -> Self {
+        ids.truncate(MAX_PAGE_IDS);
+        Self {
+            next_cursor: ids.get(MAX_PAGE_IDS - 1).map(|last| last.get_next()),
+            receipts: ids,
+        }
+    }
+
+    /// Returns whether `new` could return this page for ids from `first` and below `end`.
+    pub fn is_well_formed(&self, first: ReceiptId, end: u64) -> bool {
+        let ids = &self.receipts;
+        ids.len() <= MAX_PAGE_IDS
+            && ids.is_sorted_by(|left, right| left < right)
+            && ids.iter().all(|id| (first.0..end).contains(&id.0))
+            && self.next_cursor == ids.get(MAX_PAGE_IDS - 1).map(|last| last.get_next())
+    }
+}
+
+/// Looks up a receipt number among those that a site has issued.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
+pub struct NumberQuery {
+    /// The fingerprint of the number.
+    pub fingerprint: u64,
+    /// The size of the terms tree in the state to search.
+    pub terms_count: u64,
+    /// The least serial to return.
+    #[serde(default)]
+    pub first_serial: u64,
+}
+
+/// The response of `GET /v1/sites/{id}/numbers`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
+pub struct NumberMatches {
+    /// The site's first serials, which a test registry generated and the search leaves out.
+    pub generated_count: u64,
+    /// The site's next serial in the searched state.
+    pub next_serial: u64,
+    /// The first 64 serials whose numbers have the fingerprint.
+    pub serials: Vec<u64>,
 }
 
 /// The state of receipts, in order of id. A cursor is a receipt id.

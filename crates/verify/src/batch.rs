@@ -168,7 +168,8 @@ fn check_leaves<T: BorshSerialize>(
     .ok_or(VerifyError::InvalidPath { tree, index })
 }
 
-pub(crate) fn iterate_holdings(pages: &[ProofPage]) -> impl Iterator<Item = Holding<'_>> {
+/// Iterates over the receipts of the verified `pages`.
+pub fn iterate_holdings(pages: &[ProofPage]) -> impl Iterator<Item = Holding<'_>> {
     (pages.iter())
         .flat_map(|page| (page.receipts.iter()).filter_map(|receipt| page.find_holding(receipt)))
 }
@@ -177,12 +178,14 @@ fn iterate_receipts(pages: &[ProofPage]) -> impl Iterator<Item = &Receipt> {
     pages.iter().flat_map(|page| &page.receipts)
 }
 
+pub(crate) fn check_ascending(is_ascending: bool) -> Result<(), VerifyError> {
+    let message = "expected receipts by strictly ascending id";
+    (is_ascending.then_some(())).ok_or_else(|| VerifyError::Malformed(message.to_owned()))
+}
+
 /// Checks that the receipts of `pages` are distinct and, with their terms and sites, in `state`.
 pub(crate) fn check_pages(pages: &[ProofPage], state: &StateSummary) -> Result<(), VerifyError> {
-    if !iterate_receipts(pages).is_sorted_by(|left, right| left.id < right.id) {
-        let message = "expected receipts by strictly ascending id";
-        return Err(VerifyError::Malformed(message.to_owned()));
-    }
+    check_ascending(iterate_receipts(pages).is_sorted_by(|left, right| left.id < right.id))?;
     (pages.iter()).try_for_each(|page| page.check_inclusion(state))
 }
 

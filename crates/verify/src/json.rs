@@ -35,6 +35,10 @@ fn parse_limited_document<T: Serialize + DeserializeOwned>(
     }
     let convert_error = |error: serde_json::Error| VerifyError::Malformed(error.to_string());
     let document: T = serde_json::from_slice(bytes).map_err(convert_error)?;
+    // This library's own text has no other form, and a `Value` takes ten times its memory.
+    if serde_json::to_vec(&document).is_ok_and(|text| text == bytes.trim_ascii()) {
+        return Ok(document);
+    }
     let actual: Value = serde_json::from_slice(bytes).map_err(convert_error)?;
     if actual != serde_json::to_value(&document).map_err(convert_error)? {
         let message = "expected an object for each structure and a string for each enumeration";

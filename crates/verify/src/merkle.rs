@@ -119,6 +119,21 @@ fn fold_leaves<T: Copy>(
     Some(level[0].1)
 }
 
+/// Returns the left siblings in the `path` of leaf `index` of `size`. They cover exactly the leaves
+/// before it, in a tree of any size.
+pub fn list_left_siblings(mut index: u64, size: u64, path: &[Hash]) -> Vec<Hash> {
+    let (mut path, mut left_siblings, mut last_index) = (path.iter(), Vec::new(), size - 1);
+    while index > 0 {
+        if index % 2 == 1 {
+            left_siblings.extend(path.next().copied());
+        } else if index < last_index {
+            path.next();
+        }
+        (index, last_index) = (index / 2, last_index / 2);
+    }
+    left_siblings
+}
+
 #[cfg(test)]
 mod tests {
     use vidalia_types::hash_leaf;

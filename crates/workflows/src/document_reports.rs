@@ -1,15 +1,21 @@
 //! The content of verified documents, in the JSON forms of the command line.
 
-use serde::Serialize;
+use std::io;
+
+use serde::{
+    Serialize, Serializer,
+    ser::{self, SerializeSeq},
+};
 use vidalia_types::{
     Account, AccountId, BlockRecord, Checkpoint, Height, Period, Receipt, ReceiptId, ReceiptProof,
     RequestBody, RequestResult, StateRoot, queries::Change,
 };
-use vidalia_verify::{BatchProof, BlockProof, ExecutedRequest, PortfolioProof, Title};
+use vidalia_verify::{BatchProof, BlockProof, ExecutedRequest, Title, iterate_holdings};
 
 use crate::{
     claim::{Claim, DocumentKind},
-    reports::{BatchReport, BlockTime, ReceiptReport, SiteReport},
+    portfolio::SpooledPortfolio,
+    reports::{BatchReport, BlockTime, Collateral, ListedReceipt, ReceiptReport, SiteReport},
     verification::VerifiedDocument,
 };
 
@@ -129,23 +135,58 @@ impl<'a> TitleReport<'a> {
     }
 }
 
+/// The receipts of a portfolio, which are read page by page.
+#[derive(Debug)]
+pub struct PortfolioReceipts<'a>(&'a SpooledPortfolio);
+
+impl PortfolioReceipts<'_> {
+    /// Calls `visit` with the receipts of each page. `convert_error` gets a failure to read one.
+    pub fn visit_pages<E>(
+        &self,
+        convert_error: impl Fn(io::Error) -> E,
+        mut visit: impl FnMut(&[ListedReceipt]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.0.receipts.pages.iterate_pages().try_for_each(|page| {
+            let pages = [page.map_err(&convert_error)?];
+            visit(&BatchReport::new(iterate_holdings(&pages), Some(self.0.account)).receipts)
+        })
+    }
+}
+
+impl Serialize for PortfolioReceipts<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut list = serializer.serialize_seq(None)?;
+        self.visit_pages(ser::Error::custom, |receipts| {
+            (receipts.iter()).try_for_each(|receipt| list.serialize_element(receipt))
+        })?;
+        list.end()
+    }
+}
+
 /// All receipts that an account holds or has in pledge.
 #[derive(Debug, Serialize)]
 pub struct PortfolioReport<'a> {
-    #[serde(flatten)]
-    pub receipts: CheckpointReport<BatchReport<'a>>,
     pub account: AccountId,
+    #[serde(flatten)]
+    pub collateral: CheckpointReport<Collateral>,
     /// The cursor of the first later change.
     pub feed_cursor: u64,
+    pub receipts: PortfolioReceipts<'a>,
 }
 
 impl<'a> PortfolioReport<'a> {
-    pub fn new(proof: &'a PortfolioProof) -> Self {
-        Self {
-            receipts: CheckpointReport::from_batch_proof(&proof.receipts, Some(proof.account)),
+    pub fn new(proof: &'a SpooledPortfolio) -> io::Result<Self> {
+        let (receipts, mut collateral) = (PortfolioReceipts(proof), Collateral::new(proof.account));
+        receipts.visit_pages(io::Error::from, |page| {
+            collateral.add_receipts(page);
+            Ok(())
+        })?;
+        Ok(Self {
             account: proof.account,
-            feed_cursor: proof.get_feed_cursor(),
-        }
+            collateral: CheckpointReport::new(collateral, &proof.receipts.checkpoint),
+            feed_cursor: proof.copy_without_pages().get_feed_cursor(),
+            receipts,
+        })
     }
 }
 
@@ -223,24 +264,24 @@ pub struct DocumentReport<'a> {
 }
 
 impl<'a> DocumentReport<'a> {
-    pub fn new(document: &'a VerifiedDocument, claim: &Claim) -> Self {
+    pub fn new(document: &'a VerifiedDocument, claim: &Claim) -> io::Result<Self> {
         let kind = document.get_kind();
         let collateral_verified =
             (claim.pledgee).map(|_| matches!(kind, DocumentKind::Batch | DocumentKind::Block));
-        Self {
+        Ok(Self {
             kind,
-            content: DocumentContent::new(document, claim),
+            content: DocumentContent::new(document, claim)?,
             collateral_verified,
             warning: (collateral_verified == Some(false)).then_some(SITE_WARNING),
-        }
+        })
     }
 }
 
 impl<'a> DocumentContent<'a> {
-    fn new(document: &'a VerifiedDocument, claim: &Claim) -> Self {
+    fn new(document: &'a VerifiedDocument, claim: &Claim) -> io::Result<Self> {
         use VerifiedDocument::*;
 
-        match document {
+        Ok(match document {
             Receipt(proof) => Self::Receipt(CheckpointReport::from_receipt_proof(proof)),
             Title(title) => Self::Title(TitleReport::new(title)),
             PastReceipt {
@@ -248,7 +289,7 @@ impl<'a> DocumentContent<'a> {
                 receipt,
                 time_ms,
             } => Self::Title(TitleReport::from_past_receipt(title, receipt, *time_ms)),
-            Portfolio(proof) => Self::Portfolio(PortfolioReport::new(proof)),
+            Portfolio(proof) => Self::Portfolio(PortfolioReport::new(proof)?),
             Batch(proof) => Self::Batch(CheckpointReport::from_batch_proof(proof, claim.pledgee)),
             Block(proofs) => Self::Block(BlockReport::new(proofs, claim)),
             Request(proof) => Self::Request(RequestReport::new(&proof.request)),
@@ -270,8 +311,8 @@ impl<'a> DocumentContent<'a> {
             List(documents) => Self::List {
                 proofs: (documents.iter())
                     .map(|document| DocumentReport::new(document, claim))
-                    .collect(),
+                    .collect::<io::Result<_>>()?,
             },
-        }
+        })
     }
 }

@@ -59,6 +59,8 @@ pub enum WorkflowError {
     PeriodOutOfRange(Period),
     #[error("the proof of receipt {0} differs from its acknowledgment")]
     ChangedReceipt(ReceiptId),
+    #[error("the listed receipts of site {0} do not add up to its proved totals")]
+    IncompleteExport(SiteId),
     #[error("an operator listed receipt {receipt} of site {site}")]
     ForeignReceipt { receipt: ReceiptId, site: SiteId },
     #[error(

@@ -1,11 +1,11 @@
 //! The proved receipts of a site, as a CSV file.
 
-use std::io::Write;
+use std::{collections::BTreeMap, io::Write};
 
 use serde::Serialize;
 use vidalia_book::{ExportWriter, Totals};
 use vidalia_client::{Client, ProofTarget, ReadError};
-use vidalia_types::{Period, ReceiptStatus, SiteId, api::ErrorCode};
+use vidalia_types::{CommodityId, Period, ReceiptStatus, Site, SiteId, Unit, api::ErrorCode};
 
 use crate::{Observer, WorkflowError};
 
@@ -31,6 +31,16 @@ pub struct ExportReport {
     pub last_period: Period,
 }
 
+type Quantities = BTreeMap<(CommodityId, Unit), u128>;
+
+/// Returns whether distinct active receipts of `site` with these sums are all that it has. Every
+/// receipt has a positive quantity, so an omission would show.
+fn has_totals(site: &Site, quantities: Quantities) -> bool {
+    let totals = (site.totals.iter()).filter(|total| total.quantity > 0);
+    let totals = totals.map(|total| ((total.commodity, total.unit), total.quantity.into()));
+    quantities == totals.collect()
+}
+
 /// Writes the export to `output`. After an error, the caller must discard what was written.
 pub async fn export_site(
     client: &Client,
@@ -41,7 +51,11 @@ pub async fn export_site(
     let site = client
         .fetch_site_proof(options.site, ProofTarget::get_current())
         .await?;
-    let ids = client.fetch_site_receipt_ids(&site).await?;
+    let ids = match options.includes_retired {
+        true => client.fetch_site_receipt_ids(&site).await?,
+        false => client.fetch_active_receipt_ids(&site).await?,
+    };
+    let mut quantities = Quantities::new();
     let (mut writer, mut row_count, mut period) =
         (ExportWriter::new(output)?, 0, site.checkpoint.period);
     for (index, chunk) in ids.chunks(CHUNK_RECEIPTS).enumerate() {
@@ -72,11 +86,18 @@ pub async fn export_site(
                 });
             }
             period = period.max(proof.period);
+            if receipt.status == ReceiptStatus::Active {
+                let total = quantities.entry((receipt.commodity, receipt.unit));
+                *total.or_default() += u128::from(receipt.quantity);
+            }
             if options.includes_retired || receipt.status == ReceiptStatus::Active {
                 writer.write_receipt(&receipt, &proof.terms)?;
                 row_count += 1;
             }
         }
+    }
+    if period == site.checkpoint.period && !has_totals(&site.leaf, quantities) {
+        return Err(WorkflowError::IncompleteExport(options.site));
     }
     Ok(ExportReport {
         row_count,

@@ -111,10 +111,26 @@ pub struct IssueReport {
 /// registry's clock replaces its `issue_date`, and any date of an issued receipt matches.
 pub async fn issue_entry(
     context: Context<'_>,
+    entry: Entry,
+    has_default_date: bool,
+) -> Result<IssueReport, WorkflowError> {
+    let number = &entry.receipt_number;
+    if let Some(issuer) = Issuer::try_open_without_wait(context, number).await? {
+        match issue_with(issuer, entry.clone(), has_default_date).await {
+            // A current checkpoint shows whether the problem remains, and explains it.
+            Err(WorkflowError::RefusedEntry(_)) => {}
+            result => return result,
+        }
+    }
+    let issuer = Issuer::open_for_number(context, number).await?;
+    issue_with(issuer, entry, has_default_date).await
+}
+
+async fn issue_with(
+    mut issuer: Issuer<'_>,
     mut entry: Entry,
     has_default_date: bool,
 ) -> Result<IssueReport, WorkflowError> {
-    let mut issuer = Issuer::open(context, ProofTarget::get_current()).await?;
     issuer.has_default_date = has_default_date;
     if has_default_date {
         entry.issue_date = issuer.get_current_date(Offset::UTC)?;

@@ -1,4 +1,5 @@
 //! The receipt numbers that a site has issued, known only from proofs and acknowledgments.
+//! For a single number, the operators' agreed lookup replaces the proofs of all other numbers.
 //!
 //! Terms never change, so what has been verified once is cached in a file.
 //! A restart can drop issued receipts, so the cache is valid only for a prefix of the terms tree.
@@ -10,15 +11,18 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use vidalia_book::{build_number_key, build_ungrouped_key, parse_terms};
-use vidalia_client::{Client, DownloadWindow, ProofTarget};
+use vidalia_book::{
+    build_number_key, build_ungrouped_key, compute_number_fingerprint, parse_terms,
+};
+use vidalia_client::{Client, DownloadWindow, ProofTarget, ReadError};
 use vidalia_storage::{DiskFileSystem, read_atomic_file, write_atomic_file};
 use vidalia_types::{
-    Hash, ReceiptId, ReceiptProof, SiteId, SiteProof,
-    api::{InfoResponse, MAX_PROOF_RECEIPTS},
+    Hash, ReceiptId, ReceiptProof, SiteId, SiteProof, StateSummary,
+    api::{ErrorCode, InfoResponse, MAX_PROOF_RECEIPTS},
     hash_parts, hash_value,
-    queries::SerialRange,
+    queries::{MAX_NUMBER_MATCHES, NumberMatches, NumberQuery, SerialRange},
 };
+use vidalia_verify::list_left_siblings;
 
 use crate::{Context, WorkflowError, error::Result};
 
@@ -37,19 +41,10 @@ fn compute_digest(bytes: &[u8]) -> Digest {
         .expect("a hash has 32 bytes")
 }
 
-/// Returns a hash of the id of the verified `proof`, and of all terms up to its own. The left
-/// siblings of a leaf cover exactly the leaves before it, in a tree of any size.
+/// Returns a hash of the id of the verified `proof`, and of all terms up to its own.
 fn compute_prefix_hash(proof: &ReceiptProof) -> Hash {
-    let (mut index, mut last_index) = (u64::from(proof.terms.index), proof.state.terms.size - 1);
-    let (mut path, mut left_siblings) = (proof.terms_path.iter(), Vec::new());
-    while index > 0 {
-        if index % 2 == 1 {
-            left_siblings.extend(path.next().copied());
-        } else if index < last_index {
-            path.next();
-        }
-        (index, last_index) = (index / 2, last_index / 2);
-    }
+    let (index, size) = (proof.terms.index.into(), proof.state.terms.size);
+    let left_siblings = list_left_siblings(index, size, &proof.terms_path);
     let prefix = (proof.receipt.id, &proof.terms, left_siblings);
     hash_value("vidalia/issued-prefix/v1", &prefix)
 }
@@ -66,8 +61,8 @@ impl IssuedReceipt {
     }
 }
 
-/// Every receipt number with a serial below `next_serial`.
-#[derive(BorshSerialize, BorshDeserialize)]
+/// Every receipt number with a serial below `next_serial`, or all with `sole_fingerprint`.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct IssuedNumbers {
     /// Identifies the group key, the registry and the site.
     scope: Hash,
@@ -86,6 +81,8 @@ pub struct IssuedNumbers {
     last_receipt: Option<IssuedReceipt>,
     #[borsh(skip)]
     cached_serial: u64,
+    #[borsh(skip)]
+    sole_fingerprint: Option<u64>,
 }
 
 /// Returns the directory and the name of `cache_file`.
@@ -103,9 +100,91 @@ impl IssuedNumbers {
     /// Returns the numbers of all receipts that `site` has issued, and updates the cache.
     pub async fn fetch_all(context: Context<'_>, site: &SiteProof) -> Result<Self> {
         let mut numbers = Self::load(context.client, site, context.cache_file).await?;
-        numbers.update(context, site).await?;
+        numbers.verify_new_serials(context, site).await?;
         numbers.save_cache(context, site.leaf.id).await;
         Ok(numbers)
+    }
+
+    /// Returns an empty set that will keep only `receipt_number` and those that resemble it.
+    pub fn from_sole_number(receipt_number: &str) -> Self {
+        Self {
+            sole_fingerprint: Some(compute_number_fingerprint(receipt_number)),
+            ..Self::default()
+        }
+    }
+
+    pub fn has_sole_number(&self) -> bool {
+        self.sole_fingerprint.is_some()
+    }
+
+    /// Returns the unknown serials of `site` with the sole number in `state`, or `None` if there is
+    /// no sole number or the operators cannot list all of them.
+    async fn look_up_number(
+        &self,
+        client: &Client,
+        site: SiteId,
+        state: &StateSummary,
+    ) -> Result<Option<NumberMatches>> {
+        let Some(fingerprint) = self.sole_fingerprint else {
+            return Ok(None);
+        };
+        let query = NumberQuery {
+            fingerprint,
+            terms_count: state.terms.size,
+            first_serial: self.next_serial,
+        };
+        match client.fetch_number_matches(site, query).await {
+            Err(ReadError::Refused(error)) if error.code == ErrorCode::Disabled => Ok(None),
+            result => {
+                Ok(Some(result?).filter(|matches| matches.serials.len() < MAX_NUMBER_MATCHES))
+            }
+        }
+    }
+
+    fn skip_serials(&mut self, matches: &NumberMatches) {
+        self.generated_count = matches.generated_count;
+        self.next_serial = self.next_serial.max(matches.next_serial);
+    }
+
+    /// Advances to `state` and returns true, if `site` has no further receipt with the sole number
+    /// there. It needs no checkpoint.
+    pub async fn try_advance(
+        &mut self,
+        client: &Client,
+        site: SiteId,
+        state: &StateSummary,
+    ) -> Result<bool> {
+        let matches = self.look_up_number(client, site, state).await?;
+        let matches = matches.filter(|matches| matches.serials.is_empty());
+        Ok(matches
+            .inspect(|matches| self.skip_serials(matches))
+            .is_some())
+    }
+
+    /// Verifies the terms of each serial that `site` has issued and that is needed and not known yet.
+    pub async fn update(&mut self, context: Context<'_>, site: &SiteProof) -> Result<()> {
+        if !self.has_sole_number() {
+            return self.verify_new_serials(context, site).await;
+        }
+        let (client, id) = (context.client, site.leaf.id);
+        let Some(matches) = self.look_up_number(client, id, &site.state).await? else {
+            *self = Self::fetch_all(context, site).await?;
+            return Ok(());
+        };
+        self.generated_count = matches.generated_count;
+        for &first_serial in &matches.serials {
+            let (serials, target) = (
+                SerialRange {
+                    first_serial,
+                    count: 1,
+                },
+                ProofTarget::NotBefore(site.checkpoint.period),
+            );
+            self.next_serial = first_serial;
+            self.add_proofs(&client.fetch_issued_proofs(id, serials, target).await?);
+        }
+        self.skip_serials(&matches);
+        Ok(())
     }
 
     /// Starts from `cache_file` if it is intact and `site` has issued all of it.
@@ -142,12 +221,8 @@ impl IssuedNumbers {
             scope,
             generated_count,
             next_serial: generated_count,
-            prefix_hash: None,
-            receipts: BTreeMap::new(),
-            repeated_numbers: BTreeSet::new(),
-            grouped_numbers: BTreeMap::new(),
-            last_receipt: None,
             cached_serial: generated_count,
+            ..Self::default()
         })
     }
 
@@ -168,7 +243,8 @@ impl IssuedNumbers {
     }
 
     pub async fn save_cache(&mut self, context: Context<'_>, site: SiteId) {
-        if self.next_serial - self.cached_serial >= MIN_UNCACHED_SERIALS
+        if !self.has_sole_number()
+            && self.next_serial - self.cached_serial >= MIN_UNCACHED_SERIALS
             && let Err(error) = self
                 .write_cache(context.client, site, context.cache_file)
                 .await
@@ -199,8 +275,7 @@ impl IssuedNumbers {
         Ok(())
     }
 
-    /// Verifies the terms of each serial that `site` has issued and that is not known yet.
-    pub async fn update(&mut self, context: Context<'_>, site: &SiteProof) -> Result<()> {
+    async fn verify_new_serials(&mut self, context: Context<'_>, site: &SiteProof) -> Result<()> {
         let Context {
             client, observer, ..
         } = context;
@@ -219,14 +294,7 @@ impl IssuedNumbers {
             .map(fetch_page)
             .buffered(MAX_CONCURRENT_PAGES);
         while let Some(proofs) = pages.try_next().await? {
-            for proof in &proofs {
-                let fields = parse_terms(&proof.terms.text.0).unwrap_or_default();
-                self.add_receipt(
-                    fields.get("receipt_number").map(String::as_str),
-                    &proof.terms.text.0,
-                    proof.receipt.id,
-                );
-            }
+            self.add_proofs(&proofs);
             self.prefix_hash = proofs.last().map(compute_prefix_hash);
             observer.report_progress(
                 "existing receipts verified",
@@ -235,6 +303,15 @@ impl IssuedNumbers {
             );
         }
         Ok(())
+    }
+
+    /// Records the receipts of the serials from `next_serial` on.
+    fn add_proofs(&mut self, proofs: &[ReceiptProof]) {
+        for proof in proofs {
+            let fields = parse_terms(&proof.terms.text.0).unwrap_or_default();
+            let receipt_number = fields.get("receipt_number").map(String::as_str);
+            self.add_receipt(receipt_number, &proof.terms.text.0, proof.receipt.id);
+        }
     }
 
     /// Records the receipt with serial `next_serial`.

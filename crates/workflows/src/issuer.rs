@@ -1,6 +1,6 @@
 //! Issues each entry of a book exactly once (`journal/import.md`).
 //!
-//! A request is signed only with proved knowledge of every receipt number before its first serial,
+//! A request is signed only with the knowledge that no serial before its first has one of its numbers,
 //! or with an `After` operation that names the request which issues the serials in between. So
 //! whenever it applies, none of its numbers exists, whatever other runs or operators do.
 
@@ -8,9 +8,9 @@ use std::collections::BTreeSet;
 
 use jiff::{Timestamp, civil::Date, tz::Offset};
 use vidalia_book::{Entry, Row, RowError, parse_terms};
-use vidalia_client::{ProofTarget, SignedRequest};
+use vidalia_client::{BlockQuery, Client, ProofTarget, ReadError, SignedRequest};
 use vidalia_types::{
-    Acknowledgment, Issuance, Mass, Operation, Outcome, ReceiptId, SiteProof,
+    Acknowledgment, Height, Issuance, Mass, Operation, Outcome, ReceiptId, SiteProof, StateSummary,
     limits::{MAX_OPERATIONS, MAX_REQUEST_BYTES, MAX_SITE_TOTALS},
     queries::SiteQuota,
 };
@@ -45,6 +45,8 @@ pub struct Issuer<'c> {
     pub issued_count: usize,
     /// Whether the caller stated no `issue_date`, so that any date of an issued receipt matches.
     pub has_default_date: bool,
+    /// Whether a plan asks the operators for the site's quota, which takes as long as a write.
+    checks_quota: bool,
 }
 
 /// The rows that the site has not issued, and the reasons not to issue them.
@@ -55,20 +57,70 @@ pub struct Plan<'a> {
     pub problems: Problems,
 }
 
+/// Returns a proof of the site whose warehouse signs.
+async fn prove_site(context: Context<'_>, target: ProofTarget) -> Result<SiteProof> {
+    let account = context.prove_signer(target).await?;
+    (context.client.find_warehouse_site(&account).await?)
+        .ok_or(WorkflowError::NotWarehouse(context.account))
+}
+
+async fn fetch_block_state(client: &Client, query: BlockQuery) -> Result<StateSummary> {
+    Ok(client.prove_block(&[], query).await?.proof.state)
+}
+
 impl<'c> Issuer<'c> {
-    /// Proves the signer's site, and reads its receipt numbers up to the checkpoint `target`.
-    pub async fn open(context: Context<'c>, target: ProofTarget) -> Result<Self> {
-        let account = context.prove_signer(target).await?;
-        let site = (context.client.find_warehouse_site(&account).await?)
-            .ok_or(WorkflowError::NotWarehouse(context.account))?;
-        Ok(Self {
+    fn new(context: Context<'c>, site: SiteProof, numbers: IssuedNumbers) -> Self {
+        Self {
             context,
             batches: BatchSubmitter::default(),
-            numbers: IssuedNumbers::fetch_all(context, &site).await?,
             site,
+            numbers,
             issued_count: 0,
             has_default_date: false,
-        })
+            checks_quota: true,
+        }
+    }
+
+    /// Proves the signer's site, and reads its receipt numbers up to the checkpoint `target`.
+    pub async fn open(context: Context<'c>, target: ProofTarget) -> Result<Self> {
+        let site = prove_site(context, target).await?;
+        let numbers = IssuedNumbers::fetch_all(context, &site).await?;
+        Ok(Self::new(context, site, numbers))
+    }
+
+    /// Like `open` at the current checkpoint, for an issuer of only `receipt_number`.
+    pub async fn open_for_number(context: Context<'c>, receipt_number: &str) -> Result<Self> {
+        let site = prove_site(context, ProofTarget::Current).await?;
+        let mut numbers = IssuedNumbers::from_sole_number(receipt_number);
+        numbers.update(context, &site).await?;
+        Ok(Self::new(context, site, numbers))
+    }
+
+    /// Like `open_for_number`, but it waits for no checkpoint. Its site is some seconds old, so a
+    /// problem that it finds may be gone. Returns `None` unless `receipt_number` seems to be new.
+    pub async fn try_open_without_wait(
+        context: Context<'c>,
+        receipt_number: &str,
+    ) -> Result<Option<Self>> {
+        let opening = tokio::try_join!(
+            prove_site(context, ProofTarget::Latest),
+            fetch_block_state(context.client, BlockQuery::MinHeight(Height(0))),
+        );
+        let (site, state) = match opening {
+            Err(
+                WorkflowError::WrongKey { .. }
+                | WorkflowError::NotWarehouse(_)
+                | WorkflowError::Read(ReadError::Refused(_)),
+            ) => return Ok(None),
+            result => result?,
+        };
+        let mut numbers = IssuedNumbers::from_sole_number(receipt_number);
+        let is_new = (numbers.try_advance(context.client, site.leaf.id, &state)).await?
+            && numbers.find_receipt(receipt_number).is_none();
+        Ok(is_new.then(|| Self {
+            checks_quota: false,
+            ..Self::new(context, site, numbers)
+        }))
     }
 
     pub fn find_receipt(&self, receipt_number: &str) -> Option<ReceiptId> {
@@ -198,7 +250,9 @@ impl<'c> Issuer<'c> {
     /// many receipts are retired, so the operators are asked if that matters.
     async fn count_issuable_rows(&self, row_count: u64) -> Result<u64> {
         let site = &self.site.leaf;
-        if row_count <= site.limits.receipt_quota.saturating_sub(site.receipt_count) {
+        if !self.checks_quota
+            || row_count <= site.limits.receipt_quota.saturating_sub(site.receipt_count)
+        {
             return Ok(row_count);
         }
         let select_count =
@@ -290,6 +344,9 @@ impl<'c> Issuer<'c> {
                 break;
             }
             // Another run, or a request of a killed one, has issued receipts.
+            if self.try_skip_other_numbers(&rejection).await? {
+                continue;
+            }
             self.site = self
                 .context
                 .client
@@ -305,6 +362,19 @@ impl<'c> Issuer<'c> {
             .save_cache(self.context, self.site.leaf.id)
             .await;
         Ok(plan.problems)
+    }
+
+    /// Returns true if the receipts up to the block of `rejection` lack the issuer's sole number.
+    async fn try_skip_other_numbers(&mut self, rejection: &Acknowledgment) -> Result<bool> {
+        if !self.numbers.has_sole_number() {
+            return Ok(false);
+        }
+        let (client, query) = (
+            self.context.client,
+            BlockQuery::After(rejection.block.record),
+        );
+        let state = fetch_block_state(client, query).await?;
+        (self.numbers.try_advance(client, self.site.leaf.id, &state)).await
     }
 
     /// Issues `rows` in order, until the first request of a chain is rejected. Returns that

@@ -19,6 +19,7 @@ mod issued_numbers;
 mod issuer;
 pub mod key_file;
 pub mod listings;
+pub mod portfolio;
 mod problems;
 pub mod reports;
 pub mod requests;

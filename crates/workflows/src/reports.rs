@@ -168,33 +168,50 @@ fn add_quantity(totals: &mut Totals, commodity: CommodityId, quantity: u64, unit
     );
 }
 
+impl<'a> ListedReceipt<'a> {
+    pub fn from_holding(holding: Holding<'a>, pledgee: Option<AccountId>) -> Self {
+        Self {
+            is_site_active: Some(holding.site.limits.is_active),
+            is_collateral: pledgee.map(|pledgee| holding.check_collateral(pledgee).is_ok()),
+            ..Self::new(holding.receipt, holding.terms)
+        }
+    }
+}
+
+impl Collateral {
+    pub fn new(pledgee: AccountId) -> Self {
+        Self {
+            pledgee,
+            ..Self::default()
+        }
+    }
+
+    /// Adds those of `receipts` that are collateral.
+    pub fn add_receipts(&mut self, receipts: &[ListedReceipt]) {
+        for ListedReceipt { receipt, .. } in receipts
+            .iter()
+            .filter(|listed| listed.is_collateral == Some(true))
+        {
+            self.receipt_count += 1;
+            add_quantity(
+                &mut self.totals,
+                receipt.commodity,
+                receipt.quantity,
+                receipt.unit,
+            );
+        }
+    }
+}
+
 impl<'a> BatchReport<'a> {
     pub fn new(holdings: impl Iterator<Item = Holding<'a>>, pledgee: Option<AccountId>) -> Self {
-        let (mut receipts, mut collateral) = (Vec::new(), Collateral::default());
-        for holding in holdings {
-            let receipt = holding.receipt;
-            let is_collateral = pledgee.map(|pledgee| holding.check_collateral(pledgee).is_ok());
-            if is_collateral == Some(true) {
-                collateral.receipt_count += 1;
-                add_quantity(
-                    &mut collateral.totals,
-                    receipt.commodity,
-                    receipt.quantity,
-                    receipt.unit,
-                );
-            }
-            receipts.push(ListedReceipt {
-                is_site_active: Some(holding.site.limits.is_active),
-                is_collateral,
-                ..ListedReceipt::new(receipt, holding.terms)
-            });
-        }
+        let receipts =
+            Vec::from_iter(holdings.map(|item| ListedReceipt::from_holding(item, pledgee)));
+        let mut collateral = pledgee.map(Collateral::new);
+        (collateral.iter_mut()).for_each(|collateral| collateral.add_receipts(&receipts));
         Self {
             receipts,
-            collateral: pledgee.map(|pledgee| Collateral {
-                pledgee,
-                ..collateral
-            }),
+            collateral,
         }
     }
 }

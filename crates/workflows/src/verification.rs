@@ -1,18 +1,26 @@
 //! Offline verification of a document of any kind against a [`Claim`].
 
-use std::collections::BTreeSet;
+use std::{
+    collections::BTreeSet,
+    io::{self, Read},
+};
 
 use serde_json::value::RawValue;
 use vidalia_types::{
     AccountProof, Acknowledgment, Receipt, ReceiptId, ReceiptProof, RequestId, SiteProof,
 };
 use vidalia_verify::{
-    BatchProof, BlockProof, Expectation, Freshness, Holding, PortfolioProof, RequestProof, Title,
-    Verifier, VerifyError, check_receipt_accounts, parse_document, parse_large_document,
-    verify_account_proof, verify_site_proof,
+    BatchProof, BlockProof, Expectation, Freshness, Holding, MAX_DOCUMENT_BYTES,
+    MAX_LARGE_DOCUMENT_BYTES, RequestProof, Title, Verifier, VerifyError, check_receipt_accounts,
+    parse_document, parse_large_document, verify_account_proof, verify_site_proof,
 };
 
-use crate::claim::{Claim, ClaimError, DocumentKind, build_malformed_error};
+use crate::{
+    claim::{Claim, ClaimError, DocumentKind, build_malformed_error},
+    portfolio::SpooledPortfolio,
+};
+
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// A document that is authentic and establishes its claim.
 #[derive(Debug)]
@@ -25,7 +33,7 @@ pub enum VerifiedDocument {
         receipt: Receipt,
         time_ms: u64,
     },
-    Portfolio(Box<PortfolioProof>),
+    Portfolio(Box<SpooledPortfolio>),
     Batch(Box<BatchProof>),
     /// One or more proofs, of distinct receipts by ascending id.
     Block(Vec<BlockProof>),
@@ -43,6 +51,9 @@ pub enum DocumentError {
     Claim(#[from] ClaimError),
     #[error(transparent)]
     Invalid(#[from] VerifyError),
+    /// A failure of the input or of a temporary file.
+    #[error(transparent)]
+    Io(#[from] io::Error),
 }
 
 type Result<T = VerifiedDocument, E = DocumentError> = std::result::Result<T, E>;
@@ -64,14 +75,29 @@ impl VerifiedDocument {
     }
 }
 
-/// Verifies the JSON `bytes` at the Unix time `now_ms`. Of a list, it verifies the proof of
-/// `claim.request`, `claim.site` or `claim.receipt`, or else all.
-pub fn verify_document(verifier: &Verifier, bytes: &[u8], claim: &Claim, now_ms: u64) -> Result {
+/// Verifies the JSON of `input` at the Unix time `now_ms`. Of a list, it verifies the proof of
+/// `claim.request`, `claim.site` or `claim.receipt`, or else all. A portfolio may have any size.
+pub fn verify_document(
+    verifier: &Verifier,
+    mut input: impl Read,
+    claim: &Claim,
+    now_ms: u64,
+) -> Result {
     let check = DocumentCheck {
         verifier,
         claim,
         freshness: claim.get_freshness(now_ms),
     };
+    let (mut content, small_limit) = (Vec::new(), BYTE_ORDER_MARK.len() + MAX_DOCUMENT_BYTES);
+    (input.by_ref().take(small_limit as u64 + 1)).read_to_end(&mut content)?;
+    let start = BYTE_ORDER_MARK.len() * usize::from(content.starts_with(BYTE_ORDER_MARK));
+    // No other large document takes an account.
+    if content.len() > small_limit && claim.account.is_some() {
+        claim.check_options(DocumentKind::Portfolio)?;
+        return check.verify_portfolio(content[start..].chain(input));
+    }
+    (input.take(MAX_LARGE_DOCUMENT_BYTES as u64)).read_to_end(&mut content)?;
+    let bytes = &content[start..];
     let document: &RawValue = serde_json::from_slice(bytes).map_err(build_malformed_error)?;
     match serde_json::from_str::<Vec<&RawValue>>(document.get()) {
         Ok(list) => check.verify_list(&list),
@@ -102,12 +128,7 @@ impl DocumentCheck<'_> {
                 VerifiedDocument::Receipt(proof.into())
             }
             DocumentKind::Title => self.verify_title(bytes)?,
-            DocumentKind::Portfolio => {
-                let account = require_option(kind, "account", claim.account)?;
-                let proof = parse_large_document(bytes)?;
-                verifier.verify_portfolio_proof(&proof, account, freshness)?;
-                VerifiedDocument::Portfolio(proof.into())
-            }
+            DocumentKind::Portfolio => self.verify_portfolio(bytes)?,
             DocumentKind::Batch => self.verify_batch(bytes)?,
             DocumentKind::Block => self.verify_blocks(vec![parse_large_document(bytes)?])?,
             DocumentKind::Request => {
@@ -141,6 +162,13 @@ impl DocumentCheck<'_> {
             pledgee: self.claim.pledgee,
             freshness: self.freshness,
         })
+    }
+
+    fn verify_portfolio(&self, input: impl Read) -> Result {
+        let account = require_option(DocumentKind::Portfolio, "account", self.claim.account)?;
+        let portfolio =
+            SpooledPortfolio::verify_input(self.verifier, input, account, self.freshness)??;
+        Ok(VerifiedDocument::Portfolio(portfolio.into()))
     }
 
     fn verify_title(&self, bytes: &[u8]) -> Result {

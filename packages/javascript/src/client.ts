@@ -12,7 +12,7 @@ import {
 import { DeviceClock, describeOffset } from "./clock.js";
 import { type Codec, type JsonInput, U32, U64, checkFieldNames, defineHex } from "./codec.js";
 import { COMMITTEE_PATH, verifyCommitteeProof } from "./committee.js";
-import { DocumentReader, type ReadOptions } from "./document-reader.js";
+import { DocumentReader, type PageRecorder, type ReadOptions } from "./document-reader.js";
 import {
   RefusedError,
   RejectedError,
@@ -245,6 +245,21 @@ export class Client {
    */
   async fetchPortfolio(account: number, options: ReadOptions = {}): Promise<PortfolioProof> {
     return this.#documents.fetchPortfolio(await this.fetchAccountProof(account, options));
+  }
+
+  /**
+   * Like `fetchPortfolio`, in bounded memory. `recordPage` gets each verified page by ascending id,
+   * and the result has none. Only a return proves that no receipt is missing.
+   */
+  async streamPortfolio(
+    account: number,
+    recordPage: PageRecorder,
+    options: ReadOptions = {},
+  ): Promise<PortfolioProof> {
+    return this.#documents.streamPortfolio(
+      await this.fetchAccountProof(account, options),
+      recordPage,
+    );
   }
 
   /** Returns the verified history of `receipt` since its issue; see `findReceiptAt`. */

@@ -19,33 +19,64 @@ import {
 import { getField } from "./json.js";
 import type { OperatorPool } from "./operator-pool.js";
 import { mapPages, splitIntoChunks } from "./pages.js";
-import { checkAscending, checkCounts, checkPortfolio, sortIds } from "./portfolio.js";
+import {
+  type Holding,
+  PortfolioTally,
+  checkAscending,
+  checkCounts,
+  listHoldings,
+  sortIds,
+} from "./portfolio.js";
 import { type Title, checkTitle, checkTitlePage, type TitleEntry, rebaseEntries } from "./title.js";
 import type { Verifier } from "./verifier.js";
 
+/** The ids in each page of a listing but the last. */
+const MAX_PAGE_IDS = 65_536;
+/** Receipts of a portfolio that are downloaded before any of them is passed on. */
+const SEGMENT_RECEIPTS = 16_384;
 const MIRROR_GRACE_MS = 4_000;
 /** With the grace, a third of the 64 s for which operators keep the state of a period. */
 const MIRROR_SCHEDULE_MS = 16_000;
 
 export type ReadOptions = Freshness & ProofOptions;
 
+/** Gets the verified pages of a portfolio by ascending id. */
+export type PageRecorder = (holdings: Holding[], page: ProofPage) => void | Promise<void>;
+
 /** Mirrors serve a download only until it has fallen behind. */
 class MirrorSchedule {
   readonly #startedAtMs = performance.now();
   #isBehind = false;
+  #receivedCount = 0;
 
-  /** `progress` is the part of the download that is done. */
-  allowsMirrors(progress = 0): boolean {
-    const allowedMs = MIRROR_GRACE_MS + MIRROR_SCHEDULE_MS * progress;
+  constructor(private readonly totalCount = 1) {}
+
+  recordProgress(count: number): void {
+    this.#receivedCount += count;
+  }
+
+  allowsMirrors(): boolean {
+    const allowedMs =
+      MIRROR_GRACE_MS + (MIRROR_SCHEDULE_MS * this.#receivedCount) / this.totalCount;
     this.#isBehind ||= performance.now() - this.#startedAtMs >= allowedMs;
     return !this.#isBehind;
   }
 }
 
-function parseListedIds(listing: unknown): readonly bigint[] {
+/** Returns the ids of the page of a listing from `cursor`. */
+function parseListedIds(listing: unknown, cursor: bigint): readonly bigint[] {
   const ids = defineList(U64).parseValue(getField(listing, "receipts"), "receipts");
   checkAscending(ids);
-  return ids;
+  if ((ids[0] ?? cursor) < cursor) throwMalformed("receipts", `ids from ${cursor}`);
+  return ids.length <= MAX_PAGE_IDS
+    ? ids
+    : throwMalformed("receipts", `at most ${MAX_PAGE_IDS} ids`);
+}
+
+/** Only the operators' listing can cause a `VerifyError` of a portfolio. */
+function throwInconsistency(error: unknown): never {
+  if (!(error instanceof VerifyError)) throw error;
+  throw new UnavailableError(`the operators' answer is inconsistent: ${error.message}`);
 }
 
 export class DocumentReader {
@@ -112,68 +143,101 @@ export class DocumentReader {
 
   /** Returns the portfolio of the account of `account` at the checkpoint of that proof. */
   async fetchPortfolio(account: AccountProof): Promise<PortfolioProof> {
-    // A false id shows only in its proof. Agreement lets no second operator cost a download.
-    for (let needsAgreement = false; ; needsAgreement = true) {
-      try {
-        return await this.#assemblePortfolio(account, needsAgreement);
-      } catch (error) {
-        if (!(error instanceof VerifyError)) throw error;
-        if (needsAgreement)
-          throw new UnavailableError(`the operators' answer is inconsistent: ${error.message}`);
-      }
-    }
-  }
-
-  async #assemblePortfolio(
-    { format_version, checkpoint, state, leaf }: AccountProof,
-    needsAgreement: boolean,
-  ): Promise<PortfolioProof> {
-    const path = `/v1/accounts/${leaf.id}/portfolio`;
-    let { counts, ids } = await this.#fetchListing(path, leaf.id, checkpoint.period + 1n);
-    // A period without a block repeats the state.
-    while (counts.checkpoint.root === checkpoint.root) {
-      ({ counts, ids } = await this.#fetchListing(path, leaf.id, counts.checkpoint.period + 1n));
-    }
-    if (needsAgreement)
-      ids = await this.pool.fetchAgreedValue(
-        `${path}?period=${counts.checkpoint.period}`,
-        parseListedIds,
+    const collectPages = async (needsAgreement: boolean) => {
+      const pages: ProofPage[] = [];
+      const proof = await this.#assemblePortfolio(
+        account,
+        needsAgreement,
+        (_, page) => void pages.push(page),
       );
-    if (ids.some((id) => id >= state.receipts.size)) throwMalformed("receipts", "ids that exist");
-    const receipts = {
-      format_version,
-      checkpoint,
-      state,
-      pages: await this.#fetchPages(ids, checkpoint.period),
+      return { ...proof, receipts: { ...proof.receipts, pages } };
     };
-    const proof = { format_version, account: leaf.id, counts, receipts };
-    checkPortfolio(proof);
-    return proof;
-  }
-
-  #fetchListing(
-    path: string,
-    account: number,
-    period: bigint,
-  ): Promise<{ counts: CountsProof; ids: readonly bigint[] }> {
-    return this.reader.readProof({ path, needsOptionalData: true }, { period }, (response) => {
-      const counts = COUNTS_PROOF.parseValue(getField(response, "counts"), "counts");
-      this.verifier.verifyCheckpoint(counts.checkpoint, { period });
-      const [{ held, pledged }, ids] = [checkCounts(counts, account), parseListedIds(response)];
-      if (ids.length < Math.max(held, pledged) || ids.length > held + pledged) {
-        throwMalformed("receipts", `the ids of ${held} held and ${pledged} pledged receipts`);
-      }
-      return { counts, ids };
+    // A false id shows only in its proof. Agreement lets no second operator cost a download.
+    return collectPages(false).catch((error: unknown) => {
+      if (!(error instanceof VerifyError)) throw error;
+      return collectPages(true).catch(throwInconsistency);
     });
   }
 
-  #fetchPages(ids: readonly bigint[], period: bigint): Promise<ProofPage[]> {
-    const schedule = new MirrorSchedule();
-    let receivedCount = 0;
+  /** A page that `recordPage` has cannot be withdrawn, so the ids are agreed from the start. */
+  streamPortfolio(account: AccountProof, recordPage: PageRecorder): Promise<PortfolioProof> {
+    return this.#assemblePortfolio(account, true, recordPage);
+  }
+
+  /** Returns the proof without its pages. */
+  async #assemblePortfolio(
+    account: AccountProof,
+    needsAgreement: boolean,
+    recordPage: PageRecorder,
+  ): Promise<PortfolioProof> {
+    const { format_version, checkpoint, state, leaf } = account;
+    const { counts, ids } = await this.#fetchPortfolioIds(account, needsAgreement);
+    const receipts = { format_version, checkpoint, state, pages: [] };
+    const proof = { format_version, account: leaf.id, counts, receipts };
+    const [tally, schedule] = [new PortfolioTally(proof), new MirrorSchedule(ids.length)];
+    for (const segment of splitIntoChunks(ids, SEGMENT_RECEIPTS)) {
+      const pages = await this.#fetchPages(segment, checkpoint.period, schedule);
+      tally.addPages(pages);
+      for (const page of pages) await recordPage(listHoldings({ state, pages: [page] }), page);
+    }
+    tally.checkCompleteness();
+    return proof;
+  }
+
+  async #fetchPortfolioIds(
+    { checkpoint, state, leaf }: AccountProof,
+    needsAgreement: boolean,
+  ): Promise<{ counts: CountsProof; ids: readonly bigint[] }> {
+    const [path, pages] = [`/v1/accounts/${leaf.id}/portfolio`, new Array<readonly bigint[]>()];
+    for (let [period, cursor] = [checkpoint.period + 1n, 0n]; ;) {
+      const { counts, maxCount, ...listing } = await this.#fetchListing(
+        path,
+        leaf.id,
+        period,
+        cursor,
+      );
+      // A period without a block repeats the state.
+      if (counts.checkpoint.root === checkpoint.root) {
+        period++;
+        continue;
+      }
+      const select = (response: unknown) => parseListedIds(response, cursor);
+      const ids = needsAgreement
+        ? await this.pool.fetchAgreedValue(`${path}?period=${period}&cursor=${cursor}`, select)
+        : listing.ids;
+      cursor = (ids.at(-1) ?? -1n) + 1n;
+      if (cursor > state.receipts.size || MAX_PAGE_IDS * pages.length + ids.length > maxCount)
+        throwMalformed("receipts", `at most ${maxCount} ids that exist`);
+      pages.push(ids);
+      if (ids.length < MAX_PAGE_IDS) return { counts, ids: pages.flat() };
+    }
+  }
+
+  #fetchListing(path: string, account: number, period: bigint, cursor: bigint) {
+    const route = { path, query: `&cursor=${cursor}`, needsOptionalData: true };
+    return this.reader.readProof(route, { period }, (response) => {
+      const counts = COUNTS_PROOF.parseValue(getField(response, "counts"), "counts");
+      this.verifier.verifyCheckpoint(counts.checkpoint, { period });
+      const [{ held, pledged }, ids] = [
+        checkCounts(counts, account),
+        parseListedIds(response, cursor),
+      ];
+      const minCount = cursor === 0n ? Math.min(Math.max(held, pledged), MAX_PAGE_IDS) : 0;
+      if (ids.length < minCount || ids.length > held + pledged) {
+        throwMalformed("receipts", `the ids of ${held} held and ${pledged} pledged receipts`);
+      }
+      return { counts, ids, maxCount: held + pledged };
+    });
+  }
+
+  #fetchPages(
+    ids: readonly bigint[],
+    period: bigint,
+    schedule = new MirrorSchedule(ids.length),
+  ): Promise<ProofPage[]> {
     const fetchChunk = async (chunk: bigint[]) => {
-      const allowsMirrors = schedule.allowsMirrors(receivedCount / ids.length);
-      const { pages } = await this.#fetchBatchPage(chunk, { period }, allowsMirrors);
-      receivedCount += chunk.length;
+      const { pages } = await this.#fetchBatchPage(chunk, { period }, schedule.allowsMirrors());
+      schedule.recordProgress(chunk.length);
       return [...pages];
     };
     return mapPages(splitIntoChunks(ids, MAX_PROOF_RECEIPTS), fetchChunk, 1);

@@ -16,7 +16,7 @@ export {
   getCommodityName,
   parseAccountId,
 } from "./conventions.js";
-export type { ReadOptions } from "./document-reader.js";
+export type { PageRecorder, ReadOptions } from "./document-reader.js";
 export {
   MissingProofError,
   RefusedError,
@@ -52,6 +52,7 @@ export type {
   BatchProof,
   ExecutedRequest,
   PortfolioProof,
+  ProofPage,
   RequestProof,
   TitleProof,
 } from "./history-formats.js";

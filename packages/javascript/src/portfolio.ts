@@ -12,6 +12,7 @@ import {
   type CountsProof,
   type PortfolioCounts,
   type PortfolioProof,
+  type ProofPage,
 } from "./history-formats.js";
 import { verifyMultiproof } from "./merkle.js";
 import { checkPath, checkState } from "./statement.js";
@@ -149,19 +150,45 @@ export function checkCounts(proof: CountsProof, account: number): PortfolioCount
   return leaf.counts[account % ACCOUNTS_PER_COUNTS_LEAF] as PortfolioCounts;
 }
 
-/** Checks that the authentic `receipts` are the whole portfolio that `counts` describes. */
-export function checkPortfolio({ account, counts, receipts }: PortfolioProof): void {
-  checkEqual("state_root", "counted state", receipts.checkpoint.root, counts.commitment.state_root);
-  const [{ held, pledged }, records] = [checkCounts(counts, account), listReceipts(receipts)];
-  const foreign = records.find((receipt) => !isInPortfolio(receipt, account));
-  if (foreign) {
-    throw new VerifyError(
-      "wrong_account",
-      `receipt ${foreign.id} is not an active receipt of account ${account}`,
+/** What the pages of a portfolio add up to, so that they need not be in memory together. */
+export class PortfolioTally {
+  #heldCount = 0;
+  #pledgedCount = 0;
+  readonly #account: number;
+  readonly #expected: PortfolioCounts;
+
+  /** Ignores the pages of `receipts`. */
+  constructor({ account, counts, receipts }: PortfolioProof) {
+    checkEqual(
+      "state_root",
+      "counted state",
+      receipts.checkpoint.root,
+      counts.commitment.state_root,
     );
+    [this.#account, this.#expected] = [account, checkCounts(counts, account)];
   }
-  const countRole = (role: "holder" | "pledgee") =>
-    records.filter((receipt) => receipt[role] === account).length;
-  checkEqual("incomplete", "a held count of", held, countRole("holder"));
-  checkEqual("incomplete", "a pledged count of", pledged, countRole("pledgee"));
+
+  /** Adds authentic `pages` of receipts that it does not have yet. */
+  addPages(pages: readonly ProofPage[]): void {
+    for (const receipt of pages.flatMap((page) => page.receipts)) {
+      if (!isInPortfolio(receipt, this.#account)) {
+        const message = `receipt ${receipt.id} is not an active receipt of account ${this.#account}`;
+        throw new VerifyError("wrong_account", message);
+      }
+      this.#heldCount += Number(receipt.holder === this.#account);
+      this.#pledgedCount += Number(receipt.pledgee === this.#account);
+    }
+  }
+
+  checkCompleteness(): void {
+    checkEqual("incomplete", "a held count of", this.#expected.held, this.#heldCount);
+    checkEqual("incomplete", "a pledged count of", this.#expected.pledged, this.#pledgedCount);
+  }
+}
+
+/** Checks that the authentic `receipts` are the whole portfolio that `counts` describes. */
+export function checkPortfolio(proof: PortfolioProof): void {
+  const tally = new PortfolioTally(proof);
+  tally.addPages(proof.receipts.pages);
+  tally.checkCompleteness();
 }

@@ -1,12 +1,14 @@
 //! Paged, unproved listings of the latest state and of recent checkpoints.
 //! Their indexes are not under the state root.
 
+mod active_sites;
 mod checkpoints;
 mod holdings;
 mod holdings_scan;
 mod recent_changes;
 mod shard;
 mod site_index;
+mod terms_reads;
 
 pub(crate) use holdings::Holdings;
 pub(crate) use recent_changes::RecentChanges;

@@ -8,7 +8,7 @@ use vidalia_types::{
     VersionedReceipt,
     api::ErrorCode,
     limits::FORMAT_VERSION,
-    queries::{MAX_PAGE_RECEIPTS, TitleQuery},
+    queries::{IdCursor, IdPage, MAX_PAGE_IDS, MAX_PAGE_RECEIPTS, TitleQuery},
 };
 use vidalia_verify::{
     Anchor, BatchProof, MAX_PORTFOLIO_RECEIPTS, PortfolioListing, ProofPage, RequestProof,
@@ -40,10 +40,12 @@ pub fn prove_batch(
     })
 }
 
-/// Returns the counts that the checkpoint of `period` proves, and the ids in the counted state.
+/// Returns the counts that the checkpoint of `period` proves, and the ids in the counted state: a page
+/// from `cursor`, or else all.
 pub async fn list_portfolio(
     api: &Api,
     account: AccountId,
+    IdCursor { cursor }: IdCursor,
     period: Period,
 ) -> ApiResult<PortfolioListing> {
     let counts = api.run_read(1, move |api| {
@@ -54,9 +56,9 @@ pub async fn list_portfolio(
     let counts = counts.await?;
     let own_counts = counts.leaf.counts[account.0 as usize % ACCOUNTS_PER_COUNTS_LEAF];
     let count = own_counts.held as usize + own_counts.pledged as usize;
-    if count > MAX_PORTFOLIO_RECEIPTS {
+    if cursor.is_none() && count > MAX_PORTFOLIO_RECEIPTS {
         let message = format!(
-            "expected at most {MAX_PORTFOLIO_RECEIPTS} receipts in the portfolio, got {count}"
+            "expected at most {MAX_PORTFOLIO_RECEIPTS} receipts in the portfolio, got {count}; pass cursor=0"
         );
         return Err(ApiError::new(ErrorCode::TooLarge, message));
     }
@@ -69,7 +71,9 @@ pub async fn list_portfolio(
     );
     let mut receipts: Vec<ReceiptId> = Vec::new();
     loop {
-        let first = receipts.last().map_or(ReceiptId(0), |id| id.get_next());
+        let first = receipts
+            .last()
+            .map_or(cursor.unwrap_or(ReceiptId(0)), |id| id.get_next());
         let page = api.run_read(MAX_PAGE_RECEIPTS.div_ceil(RECORDS_PER_PROOF), move |api| {
             Ok(
                 (api.core.frontend).read_proof(Some(counted), |ledger, checkpoint| {
@@ -80,10 +84,25 @@ pub async fn list_portfolio(
         let page = page.await?;
         reserve_call_memory(page.len() * size_of::<ReceiptId>())?;
         receipts.extend(page.iter().map(|receipt| receipt.id));
-        if page.len() < MAX_PAGE_RECEIPTS {
-            return Ok(PortfolioListing { counts, receipts });
+        if page.len() < MAX_PAGE_RECEIPTS || (cursor.is_some() && receipts.len() >= MAX_PAGE_IDS) {
+            break;
         }
     }
+    let IdPage {
+        receipts,
+        next_cursor,
+    } = match cursor {
+        Some(_) => IdPage::new(receipts),
+        None => IdPage {
+            receipts,
+            next_cursor: None,
+        },
+    };
+    Ok(PortfolioListing {
+        counts,
+        receipts,
+        next_cursor,
+    })
 }
 
 pub async fn prove_request(api: &Api, id: RequestId, period: Period) -> ApiResult<RequestProof> {

@@ -11,6 +11,7 @@ pub(crate) mod read_pool;
 mod reads;
 mod recent_writes;
 mod requests;
+mod site_lookups;
 mod state;
 mod version_ages;
 mod waiters;
@@ -23,6 +24,7 @@ use axum::{
     routing::{get, post},
 };
 use vidalia_ceremony::OperatorSecrets;
+use vidalia_storage::FileSystem;
 use vidalia_types::Genesis;
 
 use self::{
@@ -39,6 +41,7 @@ use crate::{
     http::{
         OPENAPI, apply_read_budget, build_block_proof_routes, build_proof_routes, finish_router,
     },
+    number_index::NumberIndex,
 };
 
 fn build_routes() -> Router<Api> {
@@ -57,6 +60,11 @@ fn build_routes() -> Router<Api> {
         .route("/v1/receipts/{id}", get(reads::get_receipt))
         .route("/v1/accounts/{id}", get(reads::get_account))
         .route("/v1/sites/{id}", get(reads::get_site))
+        .route(
+            "/v1/sites/{id}/active",
+            get(site_lookups::list_active_receipts),
+        )
+        .route("/v1/sites/{id}/numbers", get(site_lookups::look_up_number))
         .route("/v1/blocks/{height}", get(reads::get_block))
         .route("/v1/info", get(reads::get_info))
         .route("/v1/governance", get(reads::get_governance))
@@ -70,10 +78,13 @@ pub fn build_api_router(
     genesis: Arc<Genesis>,
     config: &Config,
     history: HistoryService,
+    bulk_directory: Arc<dyn FileSystem>,
     secrets: &OperatorSecrets,
 ) -> io::Result<Router> {
     crate::feed_backfill::start_feed_backfill(core.feed.clone(), core.frontend.clone())?;
+    let generated_count = genesis.test_state.map_or(0, |state| state.receipt_count);
     let state = Arc::new(ApiState {
+        numbers: NumberIndex::start(core.frontend.clone(), bulk_directory, generated_count)?,
         started_at_ms: core.clock.get_now().unix_ms,
         waiters: Waiters::start(&core),
         recent_writes: RecentWrites::default(),

@@ -2,7 +2,8 @@
 //!
 //! The answer to a query that names a period or a last height has the same bytes at every operator
 //! that gives one, so that a client can require several of them to agree on its digest. Any other
-//! answer includes every request that was acknowledged before the call.
+//! answer includes every request that was acknowledged before the call, or for a later page of
+//! receipts `MAX_RECORD_AGE_MS` before it.
 
 use axum::{
     Router,
@@ -30,7 +31,7 @@ use vidalia_types::{
 use super::{
     errors::build_unready_error,
     reads::{GOVERNANCE_QUERY_COST, build_unproved_response, find_issued_receipts},
-    state::{Api, RECORDS_PER_PROOF},
+    state::{Api, MAX_RECORD_AGE_MS, RECORDS_PER_PROOF},
 };
 use crate::http::{
     ApiError, ApiResult, Format, NO_STORE, Path, Query, check_count, limit_wait, select_period,
@@ -65,7 +66,7 @@ type ChangesQuery = (
     Query<WaitQuery>,
 );
 
-fn build_answer(value: &impl Serialize, query: DigestQuery) -> Response {
+pub(super) fn build_answer(value: &impl Serialize, query: DigestQuery) -> Response {
     let body = serde_json::to_vec(value).expect("every answer has a JSON form");
     if query.digest {
         let digest = hash_parts(&[&body]);
@@ -96,7 +97,9 @@ async fn read_receipt_page(
         if selector.period.or(selector.min_period).is_some() || selector.max_age_ms.is_some() {
             Some(select_period(api, selector).await?)
         } else {
-            api.wait_for_recent_block(0).await?;
+            // The first page has waited, and this operator's state only advances.
+            let max_age_ms = if first.0 == 0 { 0 } else { MAX_RECORD_AGE_MS };
+            api.wait_for_recent_block(max_age_ms).await?;
             None
         };
     let cost = limit.div_ceil(RECORDS_PER_PROOF) + period.map_or(0, |_| CHANGE_SCAN_COST);

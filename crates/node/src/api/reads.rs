@@ -184,7 +184,9 @@ impl ProofSource for Api {
                 })
                 .await
             }
-            ProofSubject::Portfolio(id) => list_portfolio(self, id, period).await.map(encode_json),
+            ProofSubject::Portfolio(id, page) => list_portfolio(self, id, page, period)
+                .await
+                .map(encode_json),
             ProofSubject::Request(id) => prove_request(self, id, period).await.map(encode_json),
             ProofSubject::Title(id, query) => {
                 prove_title(self, id, query, period).await.map(encode_json)

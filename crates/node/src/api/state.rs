@@ -16,6 +16,7 @@ use crate::{
     driver::CoreHandle,
     history_service::HistoryService,
     http::{ApiError, ApiResult, charge_read},
+    number_index::NumberIndex,
 };
 
 /// Unproved records that cost about as much as one proof.
@@ -43,6 +44,7 @@ pub struct ApiState {
     pub(crate) waiters: Waiters,
     pub(crate) holdings: HoldingsIndexer,
     pub(crate) history: HistoryService,
+    pub(crate) numbers: Arc<NumberIndex>,
 }
 
 pub(super) type Api = Arc<ApiState>;

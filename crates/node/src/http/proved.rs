@@ -17,7 +17,7 @@ use vidalia_types::{
     AccountId, Checkpoint, Period, ReceiptId, RequestId, SiteId, SystemKey,
     api::{ErrorCode, MAX_PROOF_RECEIPTS, ProofQuery, ReceiptsRequest, WaitQuery},
     limits::PROOF_PERIOD_COUNT,
-    queries::{SerialRange, TitleQuery},
+    queries::{IdCursor, SerialRange, TitleQuery},
 };
 
 use super::{
@@ -42,7 +42,7 @@ pub enum ProofSubject {
     /// The answer is a `BatchProof`.
     Batch(Vec<ReceiptId>),
     /// The answer is a `PortfolioListing`.
-    Portfolio(AccountId),
+    Portfolio(AccountId, IdCursor),
     Request(RequestId),
     Title(ReceiptId, TitleQuery),
 }
@@ -56,7 +56,7 @@ impl ProofSubject {
     pub fn get_proof_count(&self) -> usize {
         match self {
             Self::Receipt(_) | Self::Account(_) | Self::Site(_) | Self::System(_) => 1,
-            Self::Portfolio(_) | Self::Request(_) | Self::Title(..) => 1,
+            Self::Portfolio(..) | Self::Request(_) | Self::Title(..) => 1,
             Self::Receipts(ids) | Self::Batch(ids) => ids.len(),
             Self::Serials(_, serials) => serials.count as usize,
         }
@@ -125,10 +125,7 @@ pub fn build_proof_routes<S: ProofSource>() -> Router<S> {
             build_get_route(|id| ProofSubject::System(SystemKey::Deal(id))),
         )
         .route("/v1/sites/{id}/proof", build_get_route(ProofSubject::Site))
-        .route(
-            "/v1/accounts/{id}/portfolio",
-            build_get_route(ProofSubject::Portfolio),
-        )
+        .route("/v1/accounts/{id}/portfolio", get(list_portfolio::<S>))
         .route(
             "/v1/requests/{id}/proof",
             build_get_route(ProofSubject::Request),
@@ -202,6 +199,21 @@ fn build_post_route<S: ProofSource>(
             serve_proof(source, build_subject(receipts), query, format).await
         },
     )
+}
+
+async fn list_portfolio<S: ProofSource>(
+    State(source): State<S>,
+    Path(id): Path<AccountId>,
+    Query(page): Query<IdCursor>,
+    Query(query): Query<ProofQuery>,
+) -> ApiResult<Response> {
+    serve_proof(
+        source,
+        ProofSubject::Portfolio(id, page),
+        query,
+        Format::Json,
+    )
+    .await
 }
 
 async fn prove_title<S: ProofSource>(

@@ -193,9 +193,11 @@ impl Mirror {
             ProofSubject::Batch(ids) => {
                 format.encode_value(&client.fetch_batch_proof(ids, target).await?)
             }
-            ProofSubject::Portfolio(id) => {
-                encode_json(client.fetch_portfolio_listing(*id, *period, true).await?)
-            }
+            ProofSubject::Portfolio(id, page) => encode_json(
+                client
+                    .fetch_portfolio_listing(*id, *page, *period, true)
+                    .await?,
+            ),
             ProofSubject::Request(id) => encode_json(client.fetch_request_proof(id, target).await?),
             ProofSubject::Title(id, query) => {
                 encode_json(client.fetch_title_page(*id, *query, target).await?.0)

@@ -282,7 +282,7 @@ impl TestCluster {
         let plan = ClusterPlan {
             directory: workspace.get_path("net"),
             receipts: plan.receipts.or(Some(RECEIPT_COUNT)),
-            accounts: Some(ACCOUNT_COUNT),
+            accounts: plan.accounts.or(Some(ACCOUNT_COUNT)),
             base_port: Some(workspace.ports.base_port),
             ..plan
         };

@@ -1,6 +1,7 @@
 //! Tests of the `vidalia` binary, in which every operator is a process.
 
 mod abandoned_log;
+mod active_commands;
 mod address_limits;
 mod administration;
 mod admission;

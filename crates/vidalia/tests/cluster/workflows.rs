@@ -121,13 +121,13 @@ async fn replace_key_and_verify_its_request_proof_in_a_spawned_task() {
         };
         let bytes = serde_json::to_vec(&proof).unwrap();
         let verify_claim =
-            |claim| verify_document(client.get_verifier(), &bytes, &claim, get_unix_ms());
+            |claim| verify_document(client.get_verifier(), &bytes[..], &claim, get_unix_ms());
         let document = verify_claim(Claim {
             request: Some(id),
             ..Claim::default()
         })
         .unwrap();
-        let report = serde_json::json!(DocumentReport::new(&document, &Claim::default()));
+        let report = serde_json::json!(DocumentReport::new(&document, &Claim::default())?);
         assert_eq!(
             [&report["kind"], &report["outcome"]],
             ["request", "committed"]

@@ -32,6 +32,7 @@ from vidalia.history_formats import (
     BatchProof,
     ExecutedRequest,
     PortfolioProof,
+    ProofPage,
     RequestProof,
     TitleProof,
 )
@@ -94,6 +95,7 @@ __all__ = [
     "PastResult",
     "Pledge",
     "PortfolioProof",
+    "ProofPage",
     "ProvedWrite",
     "Receipt",
     "ReceiptProof",

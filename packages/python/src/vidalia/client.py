@@ -28,7 +28,7 @@ from vidalia.codec import (
     raise_malformed,
 )
 from vidalia.committee import COMMITTEE_PATH, verify_committee_proof
-from vidalia.document_reader import DocumentReader
+from vidalia.document_reader import DocumentReader, PageRecorder
 from vidalia.errors import RefusedError, UnavailableError, check_equal
 from vidalia.expectation import OMITTED, Expectation, Omitted, get_period, get_unix_ms
 from vidalia.failover.driver import Exchange, PendingError
@@ -239,6 +239,18 @@ class Client:
         It waits for the checkpoint after `period`, or after the current one.
         """
         return self._documents.fetch_portfolio(self.fetch_account_proof(account, period=period))
+
+    def stream_portfolio(
+        self, account: int, record_page: PageRecorder, *, period: int | None = None
+    ) -> PortfolioProof:
+        """Like `fetch_portfolio`, in bounded memory.
+
+        `record_page` gets the holdings and the proof of each verified page by ascending id, and the
+        result has no page. Only a return proves that no receipt is missing.
+        """
+        return self._documents.stream_portfolio(
+            self.fetch_account_proof(account, period=period), record_page
+        )
 
     def fetch_title(self, receipt: int, *, period: int | None = None) -> Title:
         """Returns the verified history of `receipt` since its issue."""

@@ -1,7 +1,7 @@
 """Fetches request, title, batch and portfolio proofs, which can take several responses."""
 
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from functools import partial
 
@@ -22,33 +22,50 @@ from vidalia.json_text import get_field
 from vidalia.operations import VersionedReceipt
 from vidalia.operator_pool import OperatorPool
 from vidalia.pages import map_pages, split_into_chunks
-from vidalia.portfolio import check_ascending, check_counts, check_portfolio
+from vidalia.portfolio import (
+    Holding,
+    PortfolioTally,
+    check_ascending,
+    check_counts,
+    list_page_holdings,
+)
 from vidalia.title import Title, check_title, check_title_page, rebase_entries
 from vidalia.verifier import Verifier
 
+_MAX_PAGE_IDS = 65_536
+"""The ids in each page of a listing but the last."""
+_SEGMENT_RECEIPTS = 16_384
+"""Receipts of a portfolio that are downloaded before any of them is passed on."""
 _MIRROR_GRACE_S = 4
 _MIRROR_SCHEDULE_S = 16
 """With the grace, a third of the 64 s for which operators keep the state of a period."""
+
+PageRecorder = Callable[[list[Holding], ProofPage], object]
+"""Gets the verified pages of a portfolio by ascending id."""
 
 
 class _MirrorSchedule:
     """Mirrors serve a download only until it has fallen behind."""
 
-    def __init__(self) -> None:
+    def __init__(self, total_count: int = 1) -> None:
         self._started_at, self._is_behind = time.monotonic(), False
+        self._total_count, self.received_count = total_count, 0
 
-    def allows_mirrors(self, progress: float = 0) -> bool:
-        """`progress` is the part of the download that is done."""
+    def allows_mirrors(self) -> bool:
+        progress = self.received_count / self._total_count
         if time.monotonic() - self._started_at >= _MIRROR_GRACE_S + _MIRROR_SCHEDULE_S * progress:
             self._is_behind = True
         return not self._is_behind
 
 
-def _parse_listed_ids(listing: object) -> list[int]:
+def _parse_listed_ids(listing: object, cursor: int) -> list[int]:
+    """Returns the ids of the page of a listing from `cursor`."""
     if not isinstance(values := get_field(listing, "receipts"), list):
         raise_malformed("receipts", "an array")
     ids = [U64_CODEC.parse_value(value, "receipt") for value in values]
-    check_ascending(ids)
+    check_ascending([cursor - 1, *ids])
+    if len(ids) > _MAX_PAGE_IDS:
+        raise_malformed("receipts", f"at most {_MAX_PAGE_IDS} ids")
     return ids
 
 
@@ -107,60 +124,90 @@ class DocumentReader:
 
     def fetch_portfolio(self, account: AccountProof) -> PortfolioProof:
         """Returns the portfolio of the account of `account` at the checkpoint of that proof."""
+
+        def collect_pages(*, needs_agreement: bool) -> PortfolioProof:
+            pages: list[ProofPage] = []
+            proof = self.stream_portfolio(
+                account, lambda _, page: pages.append(page), needs_agreement
+            )
+            return replace(proof, receipts=replace(proof.receipts, pages=tuple(pages)))
+
         try:
             try:
-                return self._assemble_portfolio(account, needs_agreement=False)
+                return collect_pages(needs_agreement=False)
             except VerifyError:
                 # A false id shows only in its proof. With agreement, that costs only one download.
-                return self._assemble_portfolio(account, needs_agreement=True)
+                return collect_pages(needs_agreement=True)
         except VerifyError as error:
             raise UnavailableError(f"the operators' answer is inconsistent: {error}") from None
 
-    def _assemble_portfolio(
-        self, account_proof: AccountProof, *, needs_agreement: bool
+    def stream_portfolio(
+        self, account: AccountProof, record_page: PageRecorder, needs_agreement: bool = True
     ) -> PortfolioProof:
-        account, checkpoint = account_proof.leaf.id, account_proof.checkpoint
-        version, state = account_proof.format_version, account_proof.state
-        path = f"/v1/accounts/{account}/portfolio"
-        counts, ids = self._fetch_listing(path, account, checkpoint.period + 1)
-        # A period without a block repeats the state.
-        while counts.checkpoint.root == checkpoint.root:
-            counts, ids = self._fetch_listing(path, account, counts.checkpoint.period + 1)
-        if needs_agreement:
-            ids = self._pool.fetch_agreed_value(
-                f"{path}?period={counts.checkpoint.period}", _parse_listed_ids
-            )
-        if max(ids, default=-1) >= state.receipts.size:
-            raise_malformed("receipts", "ids that exist")
-        receipts = BatchProof(version, checkpoint, state, self._fetch_pages(ids, checkpoint.period))
-        proof = PortfolioProof(version, account, counts, receipts)
-        check_portfolio(proof)
+        """Returns the proof without its pages."""
+        version, checkpoint = account.format_version, account.checkpoint
+        counts, ids = self._fetch_portfolio_ids(account, needs_agreement)
+        receipts = BatchProof(version, checkpoint, account.state, ())
+        proof = PortfolioProof(version, account.leaf.id, counts, receipts)
+        tally, schedule = PortfolioTally(proof), _MirrorSchedule(len(ids))
+        for segment in split_into_chunks(ids, _SEGMENT_RECEIPTS):
+            tally.add_pages(pages := self._fetch_pages(segment, checkpoint.period, schedule))
+            for page in pages:
+                record_page(list_page_holdings(page), page)
+        tally.check_completeness()
         return proof
 
-    def _fetch_listing(self, path: str, account: int, period: int) -> tuple[CountsProof, list[int]]:
+    def _fetch_portfolio_ids(
+        self, proof: AccountProof, needs_agreement: bool
+    ) -> tuple[CountsProof, list[int]]:
+        account, period, ids = proof.leaf.id, proof.checkpoint.period + 1, list[int]()
+        path = f"/v1/accounts/{account}/portfolio"
+        while True:
+            cursor = ids[-1] + 1 if ids else 0
+            counts, page, max_count = self._fetch_listing(path, account, period, cursor)
+            # A period without a block repeats the state.
+            if counts.checkpoint.root == proof.checkpoint.root:
+                period += 1
+                continue
+            if needs_agreement:
+                select = partial(_parse_listed_ids, cursor=cursor)
+                page = self._pool.fetch_agreed_value(
+                    f"{path}?period={period}&cursor={cursor}", select
+                )
+            ids += page
+            if max(page, default=-1) >= proof.state.receipts.size or len(ids) > max_count:
+                raise_malformed("receipts", f"at most {max_count} ids that exist")
+            if len(page) < _MAX_PAGE_IDS:
+                return counts, ids
+
+    def _fetch_listing(
+        self, path: str, account: int, period: int, cursor: int
+    ) -> tuple[CountsProof, list[int], int]:
+        """Returns the counts, a page of ids, and the most ids that all pages can have."""
+
         def verify_listing(
             listing: Mapping[str, object], period: int
-        ) -> tuple[CountsProof, list[int]]:
+        ) -> tuple[CountsProof, list[int], int]:
             document = require_object(listing.get("counts"))
             proof = parse_struct(CountsProof, document, "counts")
             self._verifier.verify_checkpoint(require_object(document["checkpoint"]), period=period)
-            counts, ids = check_counts(proof, account), _parse_listed_ids(listing)
-            if not max(counts.held, counts.pledged) <= len(ids) <= counts.held + counts.pledged:
+            counts, ids = check_counts(proof, account), _parse_listed_ids(listing, cursor)
+            min_count = 0 if cursor else min(max(counts.held, counts.pledged), _MAX_PAGE_IDS)
+            if not min_count <= len(ids) <= counts.held + counts.pledged:
                 raise_malformed("receipts", f"the ids of {counts}")
-            return proof, ids
+            return proof, ids, counts.held + counts.pledged
 
-        return self._reader.read_proof(
-            ProofRoute(path, needs_optional_data=True), verify_listing, period
-        )
+        route = ProofRoute(path, query=f"&cursor={cursor}", needs_optional_data=True)
+        return self._reader.read_proof(route, verify_listing, period)
 
-    def _fetch_pages(self, ids: Sequence[int], period: int) -> tuple[ProofPage, ...]:
-        schedule, received_count = _MirrorSchedule(), 0
+    def _fetch_pages(
+        self, ids: Sequence[int], period: int, shared_schedule: _MirrorSchedule | None = None
+    ) -> tuple[ProofPage, ...]:
+        schedule = shared_schedule or _MirrorSchedule(len(ids))
 
         def fetch_chunk(chunk: Sequence[int]) -> list[ProofPage]:
-            nonlocal received_count
-            allows_mirrors = schedule.allows_mirrors(received_count / len(ids))
-            proof = self._fetch_batch_page(chunk, period, allows_mirrors=allows_mirrors)
-            received_count += len(chunk)
+            proof = self._fetch_batch_page(chunk, period, allows_mirrors=schedule.allows_mirrors())
+            schedule.received_count += len(chunk)
             return list(proof.pages)
 
         return tuple(map_pages(split_into_chunks(ids, MAX_PROOF_RECEIPTS), fetch_chunk, 1))

@@ -15,6 +15,7 @@ from vidalia.history_formats import (
     CountsProof,
     PortfolioCounts,
     PortfolioProof,
+    ProofPage,
 )
 from vidalia.merkle import verify_multiproof
 from vidalia.statement import check_path, check_state
@@ -58,17 +59,16 @@ def check_receipt_set(proof: BatchProof | BlockProof, expected: Iterable[int]) -
         raise VerifyError("wrong_receipt", message)
 
 
+def list_page_holdings(page: ProofPage) -> list[Holding]:
+    terms = {entry.index: entry for entry in page.terms}
+    sites = {site.id: site for site in page.sites}
+    return [Holding(item, terms[item.terms_index], sites[item.site]) for item in page.receipts]
+
+
 def list_holdings(proof: BatchProof | BlockProof | PortfolioProof) -> list[Holding]:
     """Returns the receipts of a verified proof with their terms and sites, by ascending id."""
-    holdings = []
-    for page in (proof.receipts if isinstance(proof, PortfolioProof) else proof).pages:
-        terms = {entry.index: entry for entry in page.terms}
-        sites = {site.id: site for site in page.sites}
-        holdings += [
-            Holding(receipt, terms[receipt.terms_index], sites[receipt.site])
-            for receipt in page.receipts
-        ]
-    return holdings
+    pages = (proof.receipts if isinstance(proof, PortfolioProof) else proof).pages
+    return [holding for page in pages for holding in list_page_holdings(page)]
 
 
 def list_collateral(portfolio: PortfolioProof) -> list[Holding]:
@@ -126,17 +126,32 @@ def check_counts(proof: CountsProof, account: int) -> PortfolioCounts:
     return proof.leaf.counts[offset]
 
 
+class PortfolioTally:
+    """What the pages of a portfolio add up to, so that they need not be in memory together."""
+
+    def __init__(self, proof: PortfolioProof) -> None:
+        """Ignores the pages of `proof`."""
+        counted_root = proof.counts.commitment.state_root
+        check_equal("state_root", "counted state", proof.receipts.checkpoint.root, counted_root)
+        self._account, self._expected = proof.account, check_counts(proof.counts, proof.account)
+        self._held_count = self._pledged_count = 0
+
+    def add_pages(self, pages: Iterable[ProofPage]) -> None:
+        """Adds authentic `pages` of receipts that it does not have yet."""
+        for receipt in (receipt for page in pages for receipt in page.receipts):
+            if not is_in_portfolio(receipt, account := self._account):
+                message = f"receipt {receipt.id} is not an active receipt of account {account}"
+                raise VerifyError("wrong_account", message)
+            self._held_count += receipt.holder == account
+            self._pledged_count += receipt.pledgee == account
+
+    def check_completeness(self) -> None:
+        check_equal("incomplete", "a held count of", self._expected.held, self._held_count)
+        check_equal("incomplete", "a pledged count of", self._expected.pledged, self._pledged_count)
+
+
 def check_portfolio(proof: PortfolioProof) -> None:
     """Checks that the authentic `receipts` are the whole portfolio that `counts` describes."""
-    account, receipts = proof.account, list_receipts(proof.receipts)
-    counted_root = proof.counts.commitment.state_root
-    check_equal("state_root", "counted state", proof.receipts.checkpoint.root, counted_root)
-    counts = check_counts(proof.counts, account)
-    for receipt in receipts:
-        if not is_in_portfolio(receipt, account):
-            message = f"receipt {receipt.id} is not an active receipt of account {account}"
-            raise VerifyError("wrong_account", message)
-    held_count = sum(receipt.holder == account for receipt in receipts)
-    check_equal("incomplete", "a held count of", counts.held, held_count)
-    pledged_count = sum(receipt.pledgee == account for receipt in receipts)
-    check_equal("incomplete", "a pledged count of", counts.pledged, pledged_count)
+    tally = PortfolioTally(proof)
+    tally.add_pages(proof.receipts.pages)
+    tally.check_completeness()

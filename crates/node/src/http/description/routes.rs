@@ -11,8 +11,9 @@ use vidalia_types::{
         StatusResponse, SubmitRequest, WaitQuery,
     },
     queries::{
-        ChangeFilter, CursorPeriodQuery, DatedPage, DigestQuery, HeightRange, PageQuery,
-        ReceiptPage, SerialRange, SiteQuota, SuspendedSites, TitleQuery,
+        ChangeFilter, CursorPeriodQuery, DatedPage, DigestQuery, HeightRange, IdCursor, IdPage,
+        NumberMatches, NumberQuery, PageQuery, ReceiptPage, SerialRange, SiteQuota, SuspendedSites,
+        TitleQuery,
     },
     signed_answer::AgesResponse,
     signed_history::{CommitteeProof, SignedHistory},
@@ -34,6 +35,7 @@ pub fn build_description() -> Value {
     add_block_proof_routes(&mut document);
     add_record_routes(&mut document);
     add_listing_routes(&mut document);
+    add_site_lookup_routes(&mut document);
     add_history_routes(&mut document);
     add_registry_routes(&mut document);
     document.into_json()
@@ -126,7 +128,7 @@ fn add_state_proof_routes(document: &mut Document) {
         .with_body::<SerialRange>()
         .with_response::<ProofsResponse>(200, "One proof for each receipt, in order")
         .with_binary_format();
-    document.add_route("get", "/v1/accounts/{id}/portfolio", "listPortfolio").with_summary("The proved counts of an account at the end of the previous period, and the unproved ids of those receipts").with_path::<AccountId>().with_query::<ProofQuery>().with_response::<PortfolioListing>(200, "With batch proofs of the ids, a portfolio proof");
+    document.add_route("get", "/v1/accounts/{id}/portfolio", "listPortfolio").with_summary("The proved counts of an account at the end of the previous period, and the unproved ids of those receipts").with_path::<AccountId>().with_description("With a cursor it returns a page of ids, and otherwise all of at most 500,000.").with_query::<IdCursor>().with_query::<ProofQuery>().with_response::<PortfolioListing>(200, "With batch proofs of the ids, a portfolio proof");
     document.add_route("get", "/v1/committee/proof", "getCommitteeProof").with_summary("A proof of the first governance leaf, which has the members, under the latest checkpoint").with_response::<CommitteeProof>(200, "A proof");
 }
 
@@ -222,6 +224,23 @@ fn add_listing_routes(document: &mut Document) {
             "Receipts in order of id; next_cursor is null after the last",
         );
     document.add_route("get", "/v1/sites/{id}/serials", "listIssuedReceipts").with_summary("The ids of the receipts that a site issued with up to 256 consecutive serials, unproved").with_path::<SiteId>().with_query::<SerialRange>().with_query_except::<ProofQuery>(&["period", "max_age_ms"]).with_response::<ReceiptsRequest>(200, "One id for each serial, in order");
+}
+
+fn add_site_lookup_routes(document: &mut Document) {
+    document
+        .add_route("get", "/v1/sites/{id}/active", "listActiveReceipts")
+        .with_summary("The ids of a site's active receipts at a checkpoint, unproved")
+        .with_path::<SiteId>()
+        .with_query::<IdCursor>()
+        .with_query::<DigestQuery>()
+        .with_query::<ProofQuery>()
+        .with_response::<IdPage>(200, "Up to 65,536 ids");
+    document
+        .add_route("get", "/v1/sites/{id}/numbers", "lookUpReceiptNumber")
+        .with_summary("The serials under which a site has issued a receipt number, unproved")
+        .with_path::<SiteId>()
+        .with_query::<NumberQuery>()
+        .with_response::<NumberMatches>(200, "The matches");
 }
 
 fn add_history_routes(document: &mut Document) {

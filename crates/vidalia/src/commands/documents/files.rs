@@ -3,27 +3,24 @@
 
 use std::{
     fs::File,
-    io::{self, Read},
+    io::{self, BufWriter, Read, Write},
     path::Path,
 };
 
 use serde::{Serialize, de::DeserializeOwned};
 use vidalia_system::{
-    files::{FileError, check_replaceable, write_checked_json, write_file},
-    output_file::{PUBLIC_MODE, ReplacementCheck},
+    files::{FileError, check_replaceable, write_checked_json},
+    output_file::{OutputFile, PUBLIC_MODE, ReplacementCheck},
 };
 use vidalia_types::{ReceiptProof, SiteProof};
 use vidalia_verify::{
     BatchProof, BlockProof, MAX_LARGE_DOCUMENT_BYTES, PortfolioProof, TitleProof,
 };
+use vidalia_workflows::portfolio::is_portfolio;
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// Returns the content of `path` without a byte-order mark, or enough of it to exceed every limit.
-pub fn read_document(path: &Path) -> Result<Vec<u8>, FileError> {
-    read_bytes(path).map_err(|cause| FileError::new(path, cause))
-}
-
 fn read_bytes(path: &Path) -> io::Result<Vec<u8>> {
     let (mut bytes, limit) = (
         Vec::new(),
@@ -59,6 +56,10 @@ fn is_document<T: DeserializeOwned>(bytes: &[u8]) -> bool {
 
 /// Fails unless `path` has a proof of the state, which a newer one supersedes.
 pub fn check_state_proof(path: &Path) -> io::Result<()> {
+    check_replaceable(path)?;
+    if is_portfolio(File::open(path)?) {
+        return Ok(());
+    }
     let kinds = [
         is_document::<ReceiptProof>,
         is_document::<BatchProof>,
@@ -89,11 +90,13 @@ pub fn write_compact_json(
     value: &impl Serialize,
     check_replacement: ReplacementCheck,
 ) -> Result<(), FileError> {
-    let text = serde_json::to_string(value).map_err(|cause| FileError::new(path, cause))?;
-    write_file(
-        path,
-        (text + "\n").as_bytes(),
-        PUBLIC_MODE,
-        check_replacement,
-    )
+    let write_content = || {
+        let mut file = OutputFile::create_file(path, PUBLIC_MODE, check_replacement)?;
+        let mut writer = BufWriter::with_capacity(1 << 16, &mut file);
+        serde_json::to_writer(&mut writer, value)?;
+        writeln!(writer).and_then(|()| writer.flush())?;
+        drop(writer);
+        file.commit_file()
+    };
+    write_content().map_err(|cause| FileError::new(path, cause))
 }

@@ -1,6 +1,6 @@
 //! The content of verified proofs, for people.
 
-use std::path::Path;
+use std::{io, path::Path};
 
 use jiff::Timestamp;
 use serde::Serialize;
@@ -14,7 +14,10 @@ use vidalia_workflows::{
         AccountReport, BlockReport, CheckpointReport, DocumentContent, DocumentReport,
         PortfolioReport, RequestReport, ResultReport, TitleReport,
     },
-    reports::{BatchReport, BlockTime, CollateralReport, ListedReceipt, ReceiptReport, SiteReport},
+    reports::{
+        BatchReport, BlockTime, Collateral, CollateralReport, ListedReceipt, ReceiptReport,
+        SiteReport,
+    },
 };
 
 /// A report that has a text form beside its JSON form.
@@ -207,15 +210,15 @@ impl Describe for BatchReport<'_> {
         for receipt in &self.receipts {
             text.extend(["\n", &receipt.describe()]);
         }
-        if let Some(collateral) = &self.collateral {
-            text += &format!(
-                "\ncollateral of {}: {} receipts{}",
-                collateral.pledgee.to_checksummed(),
-                collateral.receipt_count,
-                collateral.totals
-            );
-        }
+        text.extend(self.collateral.as_ref().map(Describe::describe));
         text
+    }
+}
+
+impl Describe for Collateral {
+    fn describe(&self) -> String {
+        let (pledgee, count) = (self.pledgee.to_checksummed(), self.receipt_count);
+        format!("\ncollateral of {pledgee}: {count} receipts{}", self.totals)
     }
 }
 
@@ -259,16 +262,27 @@ impl<T: Describe> Describe for CollateralReport<T> {
     }
 }
 
-impl Describe for PortfolioReport<'_> {
-    fn describe(&self) -> String {
-        format!(
+/// Prints `json`, or `heading` and the text of `report`, page by page.
+pub fn print_portfolio(
+    report: &PortfolioReport,
+    json: &impl Serialize,
+    heading: &str,
+    output: Output,
+) {
+    output.stream_result(json, |writer| {
+        write!(writer, "{heading}\n{}", format_table_header())?;
+        report.receipts.visit_pages(io::Error::from, |receipts| {
+            (receipts.iter()).try_for_each(|receipt| write!(writer, "\n{}", receipt.describe()))
+        })?;
+        write!(
+            writer,
             "{}\nThe list is proved complete. Later changes: --account {} --cursor {} --cursor-period {}",
-            self.receipts.describe(),
-            self.account,
-            self.feed_cursor,
-            self.receipts.period
+            report.collateral.describe(),
+            report.account,
+            report.feed_cursor,
+            report.collateral.period
         )
-    }
+    });
 }
 
 impl Describe for DocumentReport<'_> {
@@ -278,7 +292,7 @@ impl Describe for DocumentReport<'_> {
             + &match &self.content {
                 DocumentContent::Receipt(report) => report.describe(),
                 DocumentContent::Title(report) => report.describe(),
-                DocumentContent::Portfolio(report) => report.describe(),
+                DocumentContent::Portfolio(_) => unreachable!("print_portfolio prints it"),
                 DocumentContent::Batch(report) => report.describe(),
                 DocumentContent::Block(report) => report.describe(),
                 DocumentContent::Request(report) => report.describe(),

@@ -1,23 +1,25 @@
 //! `verify`.
 
-use std::path::PathBuf;
+use std::{fs::File, path::PathBuf};
 
 use jiff::Timestamp;
+use serde::Serialize;
 use serde_json::json;
 use vidalia_cli::{
     failure::{CommandResult, ExitStatus, UsageError},
     output::{Output, print_diagnostic},
 };
 use vidalia_client::get_unix_ms;
+use vidalia_system::files::FileError;
 use vidalia_types::{AccountId, BlsPublicKey, Height, Nonce, Period, ReceiptId, RequestId, SiteId};
 use vidalia_verify::{GroupKey, Verifier};
 use vidalia_workflows::{
     claim::Claim,
-    document_reports::DocumentReport,
+    document_reports::{DocumentContent, DocumentReport},
     verification::{DocumentError, verify_document},
 };
 
-use super::{files::read_document, text::Describe};
+use super::text::{Describe, print_portfolio};
 
 #[derive(Debug, clap::Args)]
 pub struct VerifyArguments {
@@ -76,13 +78,32 @@ impl VerifyArguments {
     }
 }
 
+#[derive(Serialize)]
+struct ValidReport<'a> {
+    valid: bool,
+    #[serde(flatten)]
+    report: &'a DocumentReport<'a>,
+}
+
 pub fn verify_file(arguments: &VerifyArguments, output: Output) -> CommandResult {
     let key =
         GroupKey::parse(&arguments.group_key).map_err(|error| UsageError(error.to_string()))?;
-    let (bytes, claim) = (read_document(&arguments.file)?, arguments.build_claim());
-    let error = match verify_document(&Verifier::new(key), &bytes, &claim, get_unix_ms()) {
+    let build_file_error = |cause| FileError::new(&arguments.file, cause);
+    let (file, claim) = (
+        File::open(&arguments.file).map_err(build_file_error)?,
+        arguments.build_claim(),
+    );
+    let error = match verify_document(&Verifier::new(key), file, &claim, get_unix_ms()) {
         Ok(document) => {
-            let report = DocumentReport::new(&document, &claim);
+            let report = DocumentReport::new(&document, &claim)?;
+            if let DocumentContent::Portfolio(portfolio) = &report.content {
+                let json = ValidReport {
+                    valid: true,
+                    report: &report,
+                };
+                print_portfolio(portfolio, &json, "valid", output);
+                return Ok(ExitStatus::Success);
+            }
             if let (Output::Json, Some(warning)) = (output, report.warning) {
                 print_diagnostic(warning);
             }
@@ -92,6 +113,7 @@ pub fn verify_file(arguments: &VerifyArguments, output: Output) -> CommandResult
             return Ok(ExitStatus::Success);
         }
         Err(DocumentError::Claim(error)) => return Err(UsageError(error.to_string()).into()),
+        Err(DocumentError::Io(error)) => return Err(build_file_error(error).into()),
         Err(DocumentError::Invalid(error)) => error,
     };
     // A parser error may quote the file, so control characters are replaced.

@@ -14,15 +14,17 @@ use vidalia_types::{
     queries::{DEFAULT_PAGE_LENGTH, MAX_PAGE_RECEIPTS},
 };
 use vidalia_workflows::{
+    WorkflowError,
     document_reports::PortfolioReport,
     listings::{decode_cursor, encode_cursor},
+    portfolio::SpooledPortfolio,
     reports::ListedReceipt,
 };
 
 use crate::commands::{
     documents::{
         files::{check_state_proof, write_compact_json},
-        text::{Describe, format_table_header},
+        text::{Describe, format_table_header, print_portfolio},
     },
     registry::RegistryArguments,
 };
@@ -57,15 +59,23 @@ async fn write_portfolio(
     let target = arguments
         .period
         .map_or(ProofTarget::Current, ProofTarget::Period);
-    let proof = match client.fetch_portfolio(arguments.account, target).await {
-        Err(ReadError::Refused(error)) if error.code == ErrorCode::PeriodExpired => {
+    let proof = match SpooledPortfolio::fetch_proof(&client, arguments.account, target).await {
+        Err(WorkflowError::Read(ReadError::Refused(error)))
+            if error.code == ErrorCode::PeriodExpired =>
+        {
             let advice = "a portfolio must be downloaded within a minute of its checkpoint";
             return Err(UnavailableError(format!("{error}; {advice}")).into());
         }
         result => result?,
     };
     write_compact_json(path, &proof, &check_state_proof)?;
-    PortfolioReport::new(&proof).print_after_write(Some(path), output);
+    let report = PortfolioReport::new(&proof)?;
+    print_portfolio(
+        &report,
+        &report,
+        &format!("wrote {}", path.display()),
+        output,
+    );
     Ok(ExitStatus::Success)
 }
 
