@@ -78,6 +78,7 @@ struct OffsetState {
     measured_at: Option<(Instant, u64)>,
     /// The device's time at the last confirmation.
     confirmed_at_ms: Option<u64>,
+    has_first_write: bool,
 }
 
 /// The last measured offset.
@@ -96,8 +97,15 @@ impl OffsetCache {
             .then_some(state.offset)
     }
 
+    /// Returns true at most once, if nothing is measured and the last response confirms the clock.
+    pub fn claim_first_write(&self) -> bool {
+        let mut state = self.0.lock();
+        !std::mem::replace(&mut state.has_first_write, true) && state.confirmed_at_ms.is_some()
+    }
+
     pub fn set_offset(&self, offset: ClockOffset, device_ms: u64) {
         *self.0.lock() = OffsetState {
+            has_first_write: true,
             offset,
             measured_at: Some((Instant::now(), device_ms)),
             confirmed_at_ms: Some(device_ms),

@@ -6,7 +6,7 @@ use std::{
 
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use vidalia_types::{
-    Acknowledgment, Period, get_fault_limit,
+    Acknowledgment, Checkpoint, Period, get_fault_limit,
     limits::{MAX_CHECKPOINT_LAG_MS, PERIOD_MS},
 };
 use vidalia_verify::MAX_CLOCK_SKEW_MS;
@@ -28,6 +28,8 @@ const MAX_LIVE_READ_DURATION: Duration = Duration::from_millis(PERIOD_MS + MAX_C
 const MAX_UNCONFIRMED_LEAD_MS: u64 = 200;
 /// A known period that ends this long after the operators' time precedes a reset of that time.
 const MAX_KNOWN_PERIOD_LEAD_MS: u64 = 30_000;
+/// Longest wait of a first write for the checkpoint that confirms its clock.
+const FIRST_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 const STATUS_PATH: &str = "/v1/status";
 
 /// The checkpoint against which a proof is made.
@@ -118,6 +120,25 @@ impl Client {
             }
         }
         cache.get_last_offset()
+    }
+
+    /// Returns whether this is the first write of the client, and a signed checkpoint shows that its
+    /// clock is not fast. That needs one operator, where a measurement needs `f + 1`.
+    pub(crate) async fn try_confirm_first_write(&self) -> bool {
+        if !self.shared.clock_offset.claim_first_write() {
+            return false;
+        }
+        let read = Read::for_checkpoint("/v1/checkpoints/latest").without_refusals();
+        let client = self.with_read_timeout(FIRST_WRITE_TIMEOUT);
+        let period = client.run_listed_read(read, |_, body| {
+            let checkpoint: Checkpoint = parse_json(body).map_err(Verdict::Invalid)?;
+            self.get_verifier().verify_checkpoint(&checkpoint)?;
+            Ok(checkpoint.period)
+        });
+        (period.await).is_ok_and(|period| {
+            let (end_ms, now_ms) = (period.get_end_ms(), self.get_device_ms());
+            (now_ms.saturating_sub(PERIOD_MS + MAX_CHECKPOINT_LAG_MS)..=now_ms).contains(&end_ms)
+        })
     }
 
     /// An offset of 0 is what a failed measurement gives a new client too, so it needs no signatures,

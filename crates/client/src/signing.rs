@@ -4,8 +4,8 @@ use tokio::time::Instant;
 use vidalia_crypto::SigningKey;
 use vidalia_types::{
     AccountId, Acknowledgment, Operation, Outcome, PublicKey, REQUEST_NAMESPACE, Receipt,
-    ReceiptId, RequestBody, Signer, SignerRole, VersionedReceipt, compute_request_id, encode,
-    limits::FORMAT_VERSION,
+    ReceiptId, RegistryId, RequestBody, Signer, SignerRole, VersionedReceipt, compute_request_id,
+    encode, limits::FORMAT_VERSION,
 };
 
 use crate::{
@@ -49,6 +49,16 @@ impl Client {
         // A faulty operator could keep a request that is dated too late and submit it then, so the
         // clock is checked before signing instead of signing again after a refusal.
         let now_ms = self.check_clock().await.correct_time(self.get_device_ms());
+        Ok(self.build_request(registry_id, (public_key, signer), operations, now_ms))
+    }
+
+    fn build_request(
+        &self,
+        registry_id: RegistryId,
+        (public_key, signer): (PublicKey, Signer),
+        operations: Vec<Operation>,
+        now_ms: u64,
+    ) -> UnsignedRequest {
         let body = RequestBody {
             format_version: FORMAT_VERSION,
             signer,
@@ -57,12 +67,12 @@ impl Client {
             operations,
         };
         let (expires_at_ms, body) = (body.expires_at_ms, encode(&body));
-        Ok(UnsignedRequest {
+        UnsignedRequest {
             id: compute_request_id(&registry_id, &public_key, &body),
             public_key,
             expires_at_ms,
             body,
-        })
+        }
     }
 
     /// Applies the operation that `build_operation` returns for the current version of receipt
@@ -141,9 +151,31 @@ impl Client {
             true => self.fetch_prior_versions(&[id], start).await?[0].unwrap_or(UNPLEDGED_VERSION),
             false => self.fetch_unverified_version(id).await?,
         };
-        let request = sign_operation(build_version(version)).await?;
+        let is_unmeasured = self.try_confirm_first_write().await;
+        let request = match is_unmeasured {
+            true => {
+                self.sign_by_device_clock(key, account, build_version(version))
+                    .await?
+            }
+            false => sign_operation(build_version(version)).await?,
+        };
         record_request(&request);
-        let acknowledgment = (self.submit_proved_request(&request, proof.as_deref_mut())).await?;
+        let mut result = (self.submit_proved_request(&request, proof.as_deref_mut())).await;
+        // An old checkpoint has confirmed a slow clock, so the request had expired when it was signed.
+        // Both requests name one version, so only a commit of the second settles the first.
+        let lifetime_ms = self.options.request_lifetime.as_millis() as i64;
+        if is_unmeasured && result.is_err() && self.get_clock_offset().0 >= lifetime_ms {
+            let request = sign_operation(build_version(version)).await?;
+            record_request(&request);
+            match self
+                .submit_proved_request(&request, proof.as_deref_mut())
+                .await
+            {
+                Ok(rejection) if rejection.result.outcome != Outcome::Committed => {}
+                second => result = second,
+            }
+        }
+        let acknowledgment = result?;
         if is_pledge_end || acknowledgment.result.outcome != Outcome::VersionConflict {
             return Ok(acknowledgment);
         }
@@ -155,6 +187,20 @@ impl Client {
         let request = sign_operation(build_version(version)).await?;
         record_request(&request);
         self.submit_proved_request(&request, proof).await
+    }
+
+    async fn sign_by_device_clock(
+        &self,
+        key: &SigningKey,
+        account: AccountId,
+        operation: Operation,
+    ) -> Result<SignedRequest, ReadError> {
+        let signer = (key.get_public_key(), Signer::Account(account));
+        let registry_id = self.get_registry_id().await?;
+        let request =
+            self.build_request(registry_id, signer, vec![operation], self.get_device_ms());
+        let signature = key.sign(REQUEST_NAMESPACE, &request.id.0);
+        Ok(request.attach_signature(signature))
     }
 
     async fn fetch_unverified_version(&self, id: ReceiptId) -> Result<u32, ReadError> {

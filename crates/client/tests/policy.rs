@@ -162,6 +162,48 @@ fn stay_with_first_of_three_operators_that_answers() {
     assert!(delayed_count <= 50, "{delayed_count}");
 }
 
+/// Five regions, at round trips of 20 to 100 ms. Operator 0 drops writes from 4 s on.
+fn answer_by_region(operator: usize, now_ms: u64, plan: Plan) -> Vec<(u64, Event)> {
+    let round_trip_ms = 20 * (1 + operator as u64 % 5);
+    let commit_ms = u64::from(plan.traffic == Traffic::Write) * COMMIT_MS;
+    let finish = Event::Finish(operator, CallResult::Accepted);
+    let is_dropped = operator == 0 && now_ms >= 4_000;
+    let finish = (!is_dropped).then_some((round_trip_ms + commit_ms, finish));
+    Vec::from_iter(
+        [(round_trip_ms, Event::Head(operator))]
+            .into_iter()
+            .chain(finish),
+    )
+}
+
+/// One read of each of 10 operators, and then a write every 500 ms.
+fn build_regional_plans() -> Vec<Plan> {
+    let reads = (0..10).map(|operator| Plan {
+        first_operator: Some(operator),
+        ..build_plan(Traffic::Read, 0)
+    });
+    Vec::from_iter(reads.chain((1..16).map(|index| build_plan(Traffic::Write, 500 * index))))
+}
+
+#[test]
+fn prefer_near_operators_and_leave_one_that_fails() {
+    let report = run_exchanges(
+        Pool::new(10, 64, 1),
+        &build_regional_plans(),
+        &answer_by_region,
+    );
+    let healthy_calls = &report.calls[10..17];
+    assert!(
+        healthy_calls.iter().all(|operator| operator % 5 < 2),
+        "{healthy_calls:?}"
+    );
+    let dropped_count = report.calls[17..]
+        .iter()
+        .filter(|operator| **operator == 0)
+        .count();
+    assert!(dropped_count <= 2, "{:?}", report.calls);
+}
+
 /// Operators below `frozen_count` are silent. The others send nothing before `Plan::ready_at_ms`.
 fn build_waiting_model(frozen_count: usize) -> impl Fn(usize, u64, Plan) -> Vec<(u64, Event)> {
     move |operator, now_ms, plan| {
@@ -693,7 +735,8 @@ fn match_shared_vectors() {
         record_breaker_scenario(),
         record_skipping_scenario(),
         record_connecting_scenario(),
-        record_queue_scenario()
+        record_queue_scenario(),
+        record_scenario(10, 40, &build_regional_plans(), 0, &answer_by_region)
     ]);
     let path = concat!(
         env!("CARGO_MANIFEST_DIR"),

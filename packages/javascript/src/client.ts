@@ -31,6 +31,7 @@ import {
   parseBlockExpectation,
   parseExpectation,
   selectFreshness,
+  PERIOD_MS,
 } from "./expectation.js";
 import { PendingError } from "./failover/driver.js";
 import {
@@ -56,7 +57,7 @@ import {
 import { FreshReader, type ProofOptions } from "./freshness.js";
 import type { BatchProof, PortfolioProof, RequestProof } from "./history-formats.js";
 import { RequestFinder, type RequestLookup } from "./history.js";
-import { formatJson } from "./json.js";
+import { formatJson, getField } from "./json.js";
 import { OperatorPool } from "./operator-pool.js";
 import { MAX_PAGE_REQUESTS, MIN_PAGE_BYTES, PageSizer } from "./page-sizer.js";
 import { mapPages, splitIntoChunks } from "./pages.js";
@@ -415,7 +416,16 @@ export class Client {
     key: AccountSigner,
     operations: readonly Operation[],
   ): Promise<SignedRequest> {
-    const [registryId, offsetMs] = [await this.fetchRegistryId(), await this.#clock.checkOffset()];
+    await this.fetchRegistryId();
+    return this.#signWithOffset(key, operations, await this.#clock.checkOffset());
+  }
+
+  async #signWithOffset(
+    key: AccountSigner,
+    operations: readonly Operation[],
+    offsetMs: number,
+  ): Promise<SignedRequest> {
+    const registryId = await this.fetchRegistryId();
     const { message, attachSignature } = prepareRequest(key, registryId, {
       expires_at_ms: BigInt(this.#clock.getTimeMs() + offsetMs + REQUEST_LIFETIME_MS),
       nonce: Math.floor(Math.random() * 2 ** 32),
@@ -563,8 +573,22 @@ export class Client {
         version === statedVersion ? operation : buildOperation({ id, version }),
       );
     }
+    const submitFirstOperation = async () => {
+      if (!(await this.#clock.tryConfirmFirstWrite((input) => this.#verifyPeriodEndMs(input))))
+        return submitOperation(operation);
+      const request = await this.#signWithOffset(key, [operation], 0);
+      return submitRequest(request).catch((error: unknown) => {
+        const hasNoOutcome = error instanceof RefusedError || error instanceof UnknownOutcomeError;
+        if (!hasNoOutcome || this.#clock.offsetMs < REQUEST_LIFETIME_MS) throw error;
+        // An old checkpoint has confirmed a slow clock, so the request had expired when it was
+        // signed. Both requests name one version, so only a commit of the second settles the first.
+        return submitOperation(operation).catch((second: unknown) => {
+          throw second instanceof RejectedError ? error : second;
+        });
+      });
+    };
     try {
-      return await submitOperation(operation);
+      return await submitFirstOperation();
     } catch (error) {
       if (!(error instanceof RejectedError)) throw error;
       if (error.acknowledgment.result.outcome !== "version_conflict") throw error;
@@ -574,6 +598,12 @@ export class Client {
       if (formatJson(corrected) === formatJson(operation)) throw error;
       return submitOperation(corrected);
     }
+  }
+
+  #verifyPeriodEndMs(input: unknown): number {
+    const period = U64.parseValue(getField(input, "period"), "period");
+    this.verifier.verifyCheckpoint(input as JsonInput, { period });
+    return Number(period + 1n) * PERIOD_MS;
   }
 
   async #submitRequest(

@@ -18,6 +18,9 @@ const MAX_CONFIRMING_LEAD_MS = 500;
 const MAX_SPREAD_MS = 1_000;
 /** Time after which an offset must be confirmed again. */
 const OFFSET_LIFETIME_MS = 10_000;
+/** Longest wait of a first write for the checkpoint that confirms its clock, and its greatest age. */
+const FIRST_WRITE_TIMEOUT_MS = 1_000;
+const MAX_CONFIRMING_AGE_MS = 5_000;
 export const MEASUREMENT_TIMEOUT_MS = 3_000;
 
 function isConfirmedBy(offsetMs: number, sampleMs: number): boolean {
@@ -37,6 +40,7 @@ export class DeviceClock {
   #confirmedAtMs = -Infinity;
   /** The device's time minus its monotonic time, at the last measurement. */
   #originMs = -Infinity;
+  #hasFirstWrite = false;
   #measurement: Promise<void> | undefined;
   readonly #pool: OperatorPool;
 
@@ -62,6 +66,26 @@ export class DeviceClock {
       await this.#measurement;
     }
     return this.offsetMs;
+  }
+
+  /**
+   * Returns whether this is the first write, and a signed checkpoint shows that the clock is not
+   * fast. That needs one operator, where a measurement needs `f + 1`.
+   */
+  async tryConfirmFirstWrite(verifyEndMs: (checkpoint: unknown) => number): Promise<boolean> {
+    const isFirst = !this.#hasFirstWrite && this.#originMs === -Infinity;
+    this.#hasFirstWrite = true;
+    if (!isFirst || this.#confirmedAtMs === -Infinity) return false;
+    const endMs = await this.#pool
+      .runExchange({
+        path: "/v1/checkpoints/latest",
+        traffic: "checkpoint",
+        deadlineMs: this.#pool.computeDeadlineMs(FIRST_WRITE_TIMEOUT_MS),
+        acceptResponse: verifyEndMs,
+      })
+      .catch(ignoreFailedRead);
+    const ageMs = this.getTimeMs() - (endMs ?? Infinity);
+    return 0 <= ageMs && ageMs <= MAX_CONFIRMING_AGE_MS;
   }
 
   /** Returns whether a new measurement with signed answers has set `offsetMs`. */

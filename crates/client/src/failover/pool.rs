@@ -15,6 +15,8 @@ const RECURRENCE_MS: u64 = 4_000;
 const CONNECTION_LIFETIME_MS: u64 = 10_000;
 /// A hedge prefers operators that responded within this time, because others may have failed too.
 const ALIVE_DURATION_MS: u64 = 100;
+/// An operator is near if its round trip exceeds the nearest one's by at most a half, plus this.
+const NEAR_MARGIN_MS: u64 = 10;
 /// The least timeout of each `Phase`, and its timeout before any latency is known. A first head
 /// may follow a TLS handshake or the signing of a period.
 const MIN_TIMEOUTS_MS: [u64; 2] = [200, 500];
@@ -90,6 +92,8 @@ pub(super) struct Operator {
     is_half_open: bool,
     pub avoided_until_ms: u64,
     pub connected_until_ms: u64,
+    /// The quickest head of a read or a write since the operator was last not connected.
+    round_trip_ms: Option<u64>,
     pub open_count: usize,
     /// Indexed by `Traffic`.
     pub admissions: [Admission; 4],
@@ -264,6 +268,11 @@ impl Pool {
         rank: u64,
     ) {
         let entry = &mut self.operators[operator];
+        entry.round_trip_ms = entry.round_trip_ms.filter(|_| entry.is_connected(now_ms));
+        // The latency of the other calls starts at the end of a period.
+        if phase == Phase::Head && matches!(traffic, Traffic::Read | Traffic::Write) {
+            entry.round_trip_ms = Some(latency_ms.min(entry.round_trip_ms.unwrap_or(u64::MAX)));
+        }
         entry.connected_until_ms = now_ms + CONNECTION_LIFETIME_MS;
         let estimate = &mut entry.estimates[traffic as usize][phase as usize];
         let previous_ms = estimate.map(|old| old.latency_ms);
@@ -338,6 +347,15 @@ impl Pool {
             operators[*index].is_connected(now_ms)
                 && (is_hedge || operators[*index].open_count == 0)
         });
+        let find_round_trip_ms = |index: &usize| {
+            let entry = &operators[*index];
+            let is_idle = !is_hedge && entry.is_connected(now_ms) && entry.open_count == 0;
+            entry.round_trip_ms.filter(|_| is_idle)
+        };
+        if let Some(min_ms) = candidates.iter().filter_map(find_round_trip_ms).min() {
+            let max_ms = min_ms + min_ms / 2 + NEAR_MARGIN_MS;
+            candidates.retain(|index| find_round_trip_ms(index).is_some_and(|ms| ms <= max_ms));
+        }
         let alive_until_ms = now_ms + CONNECTION_LIFETIME_MS - ALIVE_DURATION_MS;
         retain_if_any(&mut candidates, |index| {
             is_hedge && operators[*index].is_connected(alive_until_ms)

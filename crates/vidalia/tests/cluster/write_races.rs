@@ -1,8 +1,13 @@
 //! Writes whose result depends on the timing or the honesty of the reads before signing.
 
+use std::time::{Duration, UNIX_EPOCH};
+
 use axum::{
     Router,
-    http::{StatusCode, Uri},
+    http::{StatusCode, Uri, header},
+    middleware::map_response,
+    response::Response,
+    routing::get,
 };
 use serde_json::{Value, json};
 use tokio::{
@@ -12,12 +17,12 @@ use tokio::{
 use vidalia_client::{Client, ClientOptions, ProofTarget, get_unix_ms};
 use vidalia_crypto::derive_test_account_key;
 use vidalia_types::{
-    AccountId, Acknowledgment, Operation, OperatorId, Outcome, ReceiptId, VersionedReceipt,
+    AccountId, Acknowledgment, Operation, OperatorId, Outcome, Period, ReceiptId, VersionedReceipt,
     api::RegistryFile,
 };
 
 use crate::{
-    faulty_operator::{start_proxy, start_server},
+    faulty_operator::{build_relay, replace_operator, send_binary, start_proxy, start_server},
     harness::{TIMEOUT, TestCluster, wait_until},
     member_proxy::{Barrier, build_member_proxy},
 };
@@ -237,6 +242,78 @@ async fn commit_write_although_the_first_operator_confirms_a_wrong_clock() {
         let (holder, id) = (AccountId(index), ReceiptId(index.into()));
         commit_operation(&create_client(&registry), holder, id, build_transfer).await;
     }
+}
+
+/// Makes the first write of a client whose first operator confirms `get_time_ms` with its `Date`, and
+/// with the latest checkpoint of that time. Returns the true lifetime of each signed request.
+async fn write_with_confirmed_clock(
+    cluster: &TestCluster,
+    id: u32,
+    get_time_ms: fn() -> u64,
+) -> Vec<i64> {
+    let api_url = cluster.get_url(OperatorId(0), "");
+    let checkpoints_url = format!("{api_url}/v1/checkpoints");
+    let get_checkpoint = async move || {
+        let period = Period::from_timestamp(get_time_ms().min(get_unix_ms())).0 - 1;
+        let url = format!("{checkpoints_url}/{period}?wait_ms=5000");
+        send_binary(axum::http::Method::GET, url, Vec::new()).await
+    };
+    let set_date = move |mut response: Response| async move {
+        let date = httpdate::fmt_http_date(UNIX_EPOCH + Duration::from_millis(get_time_ms()));
+        (response.headers_mut()).insert(header::DATE, date.parse().unwrap());
+        response
+    };
+    let router = build_relay(api_url).route("/v1/checkpoints/latest", get(get_checkpoint));
+    let registry = replace_operator(cluster, router.layer(map_response(set_date))).await;
+    let client = Client::from_registry(&registry)
+        .unwrap()
+        .with_first_operator(0);
+    let client = client.with_options(ClientOptions {
+        get_time_ms,
+        request_lifetime: Duration::from_secs(8),
+        ..ClientOptions::default()
+    });
+    let (account, mut lifetimes_ms) = (AccountId(id), Vec::new());
+    let (key, id) = (derive_test_account_key(account), ReceiptId(id.into()));
+    let write = client.write_observed_receipt(&key, account, id, build_transfer, |request| {
+        lifetimes_ms.push(request.expires_at_ms as i64 - get_unix_ms() as i64)
+    });
+    assert_eq!(write.await.unwrap().result.outcome, Outcome::Committed);
+    lifetimes_ms
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn date_no_first_write_too_late_and_repeat_one_that_an_old_checkpoint_dated_too_early() {
+    let cluster = TestCluster::start().await;
+    let lifetimes_ms = write_with_confirmed_clock(&cluster, 1, || get_unix_ms() + 30_000).await;
+    assert!(matches!(lifetimes_ms[..], [1..=8_000]), "{lifetimes_ms:?}");
+
+    tokio::time::sleep(Duration::from_secs(14)).await;
+    // On a loaded machine, a hedge to an honest operator can reveal the clock's error first.
+    let mut ids = 2..30;
+    wait_until("a request is signed too early", async || {
+        let get_time_ms = || get_unix_ms() - 12_000;
+        let lifetimes_ms =
+            write_with_confirmed_clock(&cluster, ids.next().unwrap(), get_time_ms).await;
+        matches!(lifetimes_ms[..], [..0, 1..=8_000]).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn ask_no_operator_for_its_time_before_the_first_write() {
+    let cluster = TestCluster::start().await;
+    let mut ids = 1..30;
+    // A late checkpoint or a hedge adds calls.
+    wait_until("a write takes three calls", async || {
+        let (client, id) = (
+            cluster.create_client().with_first_operator(1),
+            ids.next().unwrap(),
+        );
+        commit_operation(&client, AccountId(id), ReceiptId(id.into()), build_transfer).await;
+        (client.get_statistics().call_count == 3).then_some(())
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -8,6 +8,7 @@ const BACKLOG_MS = 10_000;
 const MIN_WINDOW = 4;
 const CONNECTION_LIFETIME_MS = 10_000;
 const ALIVE_DURATION_MS = 100;
+const NEAR_MARGIN_MS = 10;
 const MIN_TIMEOUTS_MS = { head: 200, answer: 500 };
 const INITIAL_TIMEOUTS_MS = { head: 500, answer: 800 };
 const MAX_TIMEOUT_MS = 3_000;
@@ -56,6 +57,8 @@ export class Operator {
   #isHalfOpen = false;
   avoidedUntilMs = 0;
   connectedUntilMs = 0;
+  /** The quickest head of a read or a write since the operator was last not connected. */
+  roundTripMs = Infinity;
   openCount = 0;
   readonly admissions = {
     checkpoint: new Admission(),
@@ -208,6 +211,9 @@ export class Pool {
     const firstMs = isOutage ? INITIAL_TIMEOUTS_MS[phase] / 2 : sample.latencyMs;
     const previous = estimates.get(operator) ?? { ...sample, latencyMs: firstMs };
     const latencyMs = isOutage ? previous.latencyMs : sample.latencyMs;
+    if (!operator.isConnected(sample.passedAtMs)) operator.roundTripMs = Infinity;
+    if (phase === "head" && (traffic === "read" || traffic === "write"))
+      operator.roundTripMs = Math.min(operator.roundTripMs, sample.latencyMs);
     operator.connectedUntilMs = sample.passedAtMs + CONNECTION_LIFETIME_MS;
     estimates.set(operator, {
       latencyMs: Math.floor((3 * previous.latencyMs + latencyMs) / 4),
@@ -251,9 +257,15 @@ export class Pool {
       trusted,
       (operator) => operator.isConnected(nowMs) && (isHedge || operator.openCount === 0),
     );
+    const getRoundTripMs = (operator: Operator) =>
+      !isHedge && operator.isConnected(nowMs) && operator.openCount === 0
+        ? operator.roundTripMs
+        : Infinity;
+    const minMs = Math.min(...connected.map(getRoundTripMs));
+    const maxMs = minMs + Math.floor(minMs / 2) + NEAR_MARGIN_MS;
     const aliveUntilMs = nowMs + CONNECTION_LIFETIME_MS - ALIVE_DURATION_MS;
     const candidates = filterIfAny(
-      connected,
+      connected.filter((operator) => getRoundTripMs(operator) <= maxMs),
       (operator) => isHedge && operator.isConnected(aliveUntilMs),
     );
     return candidates[this.drawNumber(candidates.length)];

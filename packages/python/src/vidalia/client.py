@@ -30,7 +30,7 @@ from vidalia.codec import (
 from vidalia.committee import COMMITTEE_PATH, verify_committee_proof
 from vidalia.document_reader import DocumentReader, PageRecorder
 from vidalia.errors import RefusedError, UnavailableError, check_equal
-from vidalia.expectation import OMITTED, Expectation, Omitted, get_period, get_unix_ms
+from vidalia.expectation import OMITTED, PERIOD_MS, Expectation, Omitted, get_period, get_unix_ms
 from vidalia.failover.driver import Exchange, PendingError
 from vidalia.feed import (
     DEFAULT_PAGE_LENGTH,
@@ -52,6 +52,7 @@ from vidalia.formats import (
 from vidalia.freshness import FreshReader, ProofRoute
 from vidalia.history import RequestFinder, RequestLookup
 from vidalia.history_formats import BatchProof, PortfolioProof, RequestProof
+from vidalia.json_text import get_field
 from vidalia.operations import Enforce, Operation, Pledge, Release, Transfer, VersionedReceipt
 from vidalia.operator_pool import OperatorPool
 from vidalia.page_sizer import MAX_PAGE_REQUESTS, MIN_PAGE_BYTES, PageSizer
@@ -413,10 +414,15 @@ class Client:
 
     def sign_operations(self, key: AccountSigner, operations: Sequence[Operation]) -> SignedRequest:
         """Signs `operations`, which apply all or nothing, with an expiry by the operators' time."""
-        registry_id, offset_ms = self.fetch_registry_id(), self._clock.check_offset()
+        self.fetch_registry_id()
+        return self._sign_with_offset(key, operations, self._clock.check_offset())
+
+    def _sign_with_offset(
+        self, key: AccountSigner, operations: Sequence[Operation], offset_ms: int
+    ) -> SignedRequest:
         return sign_request(
             key,
-            registry_id,
+            self.fetch_registry_id(),
             operations,
             expires_at_ms=self._clock.get_time_ms() + offset_ms + _REQUEST_LIFETIME_MS,
             nonce=secrets.randbits(32),
@@ -541,6 +547,19 @@ class Client:
         def submit_operation(operation: Operation) -> T:
             return submit_request(self.sign_operations(key, [operation]))
 
+        def submit_first_operation(operation: Operation) -> T:
+            if not self._clock.try_confirm_first_write(self._verify_period_end_ms):
+                return submit_operation(operation)
+            try:
+                return submit_request(self._sign_with_offset(key, [operation], 0))
+            except (RefusedError, UnknownOutcomeError):
+                # An old checkpoint has confirmed a slow clock, so the request had expired when it
+                # was signed. Both name one version, so only a commit of the second settles both.
+                if self._clock.offset_ms >= _REQUEST_LIFETIME_MS:
+                    with suppress(RejectedError):
+                        return submit_operation(operation)
+                raise
+
         query = VersionQuery(U64_CODEC.parse_value(receipt, "receipt"))
         stated_version = self._versions.fetch_version(query.receipt)
         operation = build_operation(VersionedReceipt(receipt, stated_version))
@@ -551,7 +570,7 @@ class Client:
                 operation = build_operation(VersionedReceipt(receipt, version))
             return submit_operation(operation)
         try:
-            return submit_operation(operation)
+            return submit_first_operation(operation)
         except RejectedError as error:
             version = None
             if error.acknowledgment.result.outcome == "version_conflict":
@@ -562,6 +581,11 @@ class Client:
             if (corrected := build_operation(VersionedReceipt(receipt, version))) == operation:
                 raise
         return submit_operation(corrected)
+
+    def _verify_period_end_ms(self, checkpoint: object) -> int:
+        period = U64_CODEC.parse_value(get_field(checkpoint, "period"), "period")
+        self.verifier.verify_checkpoint(cast(JsonInput, checkpoint), period=period)
+        return (period + 1) * PERIOD_MS
 
     def transfer_receipt(self, key: AccountSigner, receipt: int, to: int) -> Acknowledgment:
         return self.write_receipt(key, receipt, lambda versioned: Transfer(versioned, to))

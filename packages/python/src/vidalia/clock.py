@@ -23,6 +23,9 @@ _MAX_SPREAD_MS = 1_000
 _OFFSET_LIFETIME_MS = 10_000
 """Time after which an offset must be confirmed again."""
 _STATUS_TIMEOUT_S = 3
+_FIRST_WRITE_TIMEOUT_S = 1
+_MAX_CONFIRMING_AGE_MS = 5_000
+"""Greatest age of the checkpoint that confirms the clock of a first write."""
 
 
 def describe_offset(offset_ms: int) -> str:
@@ -42,6 +45,7 @@ class DeviceClock:
         """The device's time minus its monotonic time, at the last measurement."""
         self._measurement_lock = Lock()
         self._measurement_count = 0
+        self._has_first_write = False
 
     def record_operator_time(self, operator_ms: int) -> None:
         """One operator can confirm a measured offset or cause a measurement, but not set it."""
@@ -60,6 +64,26 @@ class DeviceClock:
                     self._update_offset()
                     self._measurement_count += 1
         return self.offset_ms
+
+    def try_confirm_first_write(self, verify_end_ms: Callable[[object], int]) -> bool:
+        """Returns whether this is the first write, and a checkpoint shows the clock is not fast.
+
+        That needs one operator, where a measurement needs `f + 1`.
+        """
+        is_first = not self._has_first_write and not self._measurement_count
+        self._has_first_write = True
+        if not is_first or self._confirmed_at_ms == -math.inf:
+            return False
+        exchange = Exchange(
+            "/v1/checkpoints/latest",
+            lambda checkpoint, _: verify_end_ms(checkpoint),
+            traffic="checkpoint",
+            deadline_ms=self._pool.compute_deadline_ms(_FIRST_WRITE_TIMEOUT_S),
+        )
+        with suppress(RefusedError, UnavailableError):
+            end_ms = self._pool.run_exchange(exchange)
+            return 0 <= self.get_time_ms() - end_ms <= _MAX_CONFIRMING_AGE_MS
+        return False
 
     def try_confirm_offset(self) -> bool:
         """Returns whether a new measurement with signed answers has set `offset_ms`."""

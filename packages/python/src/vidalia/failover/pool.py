@@ -19,6 +19,7 @@ _BACKLOG_MS = 10_000
 _MIN_WINDOW = 4
 _CONNECTION_LIFETIME_MS = 10_000
 _ALIVE_DURATION_MS = 100
+_NEAR_MARGIN_MS = 10
 _MIN_TIMEOUTS_MS = {"head": 200, "answer": 500}
 _INITIAL_TIMEOUTS_MS = {"head": 500, "answer": 800}
 _MAX_TIMEOUT_MS = 3_000
@@ -63,6 +64,8 @@ class Operator:
     is_half_open: bool = False
     avoided_until_ms: int = 0
     connected_until_ms: int = 0
+    round_trip_ms: float = math.inf
+    """The quickest head of a read or a write since the operator was last not connected."""
     open_count: int = 0
     admissions: dict[Traffic, Admission] = field(default_factory=lambda: defaultdict(Admission))
 
@@ -181,6 +184,10 @@ class Pool:
         first = Estimate(first_ms, sample.passed_at_ms, sample.highest_rank)
         previous = estimates.get(operator, first)
         latency_ms = previous.latency_ms if is_outage else sample.latency_ms
+        if not operator.is_connected(sample.passed_at_ms):
+            operator.round_trip_ms = math.inf
+        if phase == "head" and traffic in ("read", "write"):
+            operator.round_trip_ms = min(operator.round_trip_ms, sample.latency_ms)
         operator.connected_until_ms = sample.passed_at_ms + _CONNECTION_LIFETIME_MS
         estimates[operator] = Estimate(
             (3 * previous.latency_ms + latency_ms) // 4,
@@ -216,4 +223,7 @@ class Pool:
         if is_hedge:
             alive_until_ms = now_ms + _CONNECTION_LIFETIME_MS - _ALIVE_DURATION_MS
             candidates = filter_if_any(candidates, lambda item: item.is_connected(alive_until_ms))
+        elif idle := [x for x in candidates if x.is_connected(now_ms) and not x.open_count]:
+            max_ms = 1.5 * min(item.round_trip_ms for item in idle) + _NEAR_MARGIN_MS
+            candidates = [item for item in idle if item.round_trip_ms <= max_ms]
         return candidates[self.draw_number(len(candidates))]
