@@ -4,6 +4,8 @@ import json
 import re
 import time
 from collections.abc import Callable
+from email.utils import formatdate
+from http.server import BaseHTTPRequestHandler
 from pathlib import Path
 from textwrap import dedent
 from threading import Event, Lock
@@ -116,6 +118,58 @@ def test_sign_again_after_stale_read_with_fast_clock_in_javascript(
         console.log(result.outcome, String(callCount));
     """
     assert applications["javascript"].run_source(source) == "committed 2\n"
+
+
+@pytest.mark.parametrize(("language", "account"), [("javascript", 85), ("python", 86)])
+def test_sign_first_write_again_after_old_checkpoint_confirms_slow_clock(
+    devnet: Devnet,
+    applications: dict[str, Application],
+    monkeypatch: pytest.MonkeyPatch,
+    language: str,
+    account: int,
+) -> None:
+    lag_ms, receipt = 22_000, 800 + account
+
+    def read_old_checkpoint(http: httpx.Client) -> httpx.Response:
+        return http.get(f"/v1/checkpoints/{(get_unix_ms() - lag_ms) // 2_000 - 1}")
+
+    def backdate_checkpoint(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
+        is_latest = path == "/v1/checkpoints/latest"
+        return read_old_checkpoint(http) if is_latest else forward_call(http, path, body)
+
+    api_url = devnet.read_registry()["operators"][0]["api_url"]
+    with httpx.Client(base_url=api_url, trust_env=False) as http:
+        while not read_old_checkpoint(http).is_success:
+            time.sleep(0.5)
+    monkeypatch.setattr(
+        BaseHTTPRequestHandler,
+        "date_time_string",
+        lambda _: formatdate((get_unix_ms() - lag_ms) / 1_000, usegmt=True),
+    )
+    key_text = devnet.write_key_file(account).read_text()
+    with start_proxy(devnet.read_registry(), backdate_checkpoint) as registry:
+        sources = {
+            "javascript": f"""
+                import {{ AccountKey, Client }} from "vidalia-client";
+                let count = 0;
+                const {{ result }} = await new Client({json.dumps(registry)}, {{
+                  getTimeMs: () => Date.now() - {lag_ms},
+                  recordRequest: () => void count++,
+                }}).transferReceipt(AccountKey.parseFile({key_text}), {receipt}, 6);
+                console.log(result.outcome, String(count));
+            """,
+            "python": dedent(f"""
+                from vidalia import AccountKey, Client, get_unix_ms
+                requests, key = [], AccountKey.parse_file({key_text!r})
+                client = Client(
+                    {json.dumps(registry)!r},
+                    get_time_ms=lambda: get_unix_ms() - {lag_ms},
+                    record_request=requests.append,
+                )
+                print(client.transfer_receipt(key, {receipt}, 6).result.outcome, len(requests))
+            """),
+        }
+        assert applications[language].run_source(sources[language]) == "committed 2\n"
 
 
 def hide_history(http: httpx.Client, path: str, body: bytes) -> httpx.Response:

@@ -36,7 +36,7 @@ pub struct JobOutcome {
 
 #[derive(clap::Args)]
 pub struct WorkerArguments {
-    /// Run `transfer --proof` of this executable instead of the Rust client.
+    /// Run `transfer --block-proof` of this executable instead of the Rust client.
     #[arg(long, value_name = "FILE")]
     vidalia: Option<PathBuf>,
     registry_file: PathBuf,
@@ -55,7 +55,7 @@ impl WorkerArguments {
         std::fs::write(directory.path().join("key"), key.to_string())?;
         let mut command = Command::new(std::path::absolute(executable)?);
         let arguments = format!(
-            "transfer --key key --proof proof --receipt {} --to {} --registry",
+            "transfer --key key --block-proof proof --receipt {} --to {} --registry",
             job.receipt, job.to
         );
         command.current_dir(&directory).args(arguments.split(' '));
