@@ -10,6 +10,8 @@ pub struct Hardware {
     pub cpu_millicores: u64,
     /// The time that work takes on the fastest and the slowest machine. Most are near the first.
     pub cost_percents: (u64, u64),
+    /// Whether the host freezes an eighth of the machines, for 30 to 500 ms at a time.
+    pub has_freezes: bool,
     /// The CPU share of a verification thread, relative to that of the core.
     pub worker_weight_percent: u64,
     /// CPU time of the execution of one request, which grows with the state.
@@ -41,6 +43,7 @@ impl Hardware {
     pub const REFERENCE: Self = Self {
         cpu_millicores: 2_000,
         cost_percents: (100, 100),
+        has_freezes: false,
         worker_weight_percent: 100,
         execution_ns: 3_500,
         has_network_core: false,
@@ -78,10 +81,11 @@ impl Hardware {
         disk_megabytes_per_second: 125,
         ..Self::REFERENCE
     };
-    /// The standard cluster with 80 million receipts: two cores of speeds that differ threefold, and
+    /// The standard cluster with 80 million receipts: two cores that the host shares with others, and
     /// a third one for packets of 1,500 bytes.
     pub const STANDARD: Self = Self {
-        cost_percents: (80, 240),
+        cost_percents: (90, 150),
+        has_freezes: true,
         worker_weight_percent: 41,
         execution_ns: 6_000,
         has_network_core: true,

@@ -43,6 +43,9 @@ pub(super) enum Event {
     },
     /// The machine with this index writes a part of its snapshot in a load test.
     SnapshotPart(usize),
+    /// The host stops the machine with this index in a load test, or runs it again.
+    Freeze(usize),
+    Resume(usize),
     /// Clients act and checkers look at every operator.
     Tick,
 }

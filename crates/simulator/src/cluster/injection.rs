@@ -161,7 +161,7 @@ impl Cluster<'_> {
         }
     }
 
-    fn resume_process(&mut self, index: usize) {
+    pub(super) fn resume_process(&mut self, index: usize) {
         let machine = &mut self.machines[index];
         machine.pause_count -= 1;
         let backlog = machine

@@ -32,6 +32,8 @@ const BURST_CYCLE_MS: u64 = 20_000;
 /// The node starts a snapshot this long after a third of the load at the latest, and spreads it over the duration.
 const MAX_SNAPSHOT_DELAY_MS: u64 = 15_000;
 const SNAPSHOT_DURATION_MS: u64 = 40_000;
+/// The durations of the freezes of the worst machines of a real cluster, and their percentages of the time.
+const FREEZES: [(u64, u64); 4] = [(30, 18), (80, 14), (200, 10), (500, 3)];
 /// The blocks for which each operator of a `LoadFault::RequestFlood` asks in one tick.
 const FLOOD_BLOCK_COUNT: u64 = 8;
 /// The mean round trip, in which a client fetches a proof.
@@ -201,6 +203,7 @@ impl LoadRun<'_> {
         self.cluster.get_resources().reset_usage();
         self.start_height = self.find_median_height();
         self.schedule_snapshots();
+        self.schedule_freezes();
         while let elapsed_ms = self.get_elapsed_ms()
             && elapsed_ms <= self.test.load_ms + TIMEOUT_MS
             && (elapsed_ms < self.test.load_ms || !self.has_every_proof())
@@ -242,6 +245,23 @@ impl LoadRun<'_> {
             for part in 0..part_count {
                 let at_ms = start_ms + part * SNAPSHOT_DURATION_MS / part_count;
                 (self.cluster.queue).schedule_event(at_ms, Event::SnapshotPart(index));
+            }
+        }
+    }
+
+    /// The machine of rank `r` from the end freezes `2 / r` as often as the two worst ones.
+    fn schedule_freezes(&mut self) {
+        let (cluster, test) = (&mut self.cluster, self.test);
+        let machine_count = cluster.machines.len();
+        for rank in 1..=usize::from(test.hardware.has_freezes) * machine_count / 8 {
+            for (duration_ms, percent) in FREEZES {
+                let count = test.load_ms * percent * 2 / (100 * duration_ms * rank.max(2) as u64);
+                for _ in 0..count {
+                    let at_ms = self.start_ms + cluster.rng.random_range(0..test.load_ms);
+                    let (queue, index) = (&mut cluster.queue, machine_count - rank);
+                    queue.schedule_event(at_ms, Event::Freeze(index));
+                    queue.schedule_event(at_ms + duration_ms, Event::Resume(index));
+                }
             }
         }
     }

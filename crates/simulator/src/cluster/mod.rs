@@ -269,6 +269,11 @@ impl<'a> Cluster<'a> {
                 Event::Read(event) => self.handle_read_event(event)?,
                 Event::Submit { index, bytes } => _ = self.submit_request(index, &bytes)?,
                 Event::SnapshotPart(index) => self.charge_snapshot_part(index),
+                Event::Freeze(index) => self.machines[index].pause_count += 1,
+                Event::Resume(index) => {
+                    self.resume_process(index);
+                    self.serve_calls(index)?
+                }
                 Event::Tick => break,
             }
         }
