@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 use vidalia_crypto::{BlsSecretKey, ShareSet, SignatureScheme, Signers, SigningKey};
-use vidalia_peers::PeerScore;
+use vidalia_peers::{PeerScore, UplinkController, UplinkLimits};
 use vidalia_types::{
     BlsSignature, Committee, Job, MemberCount, Multisignature, OperatorId, Parameters, ParsedBatch,
     Recipient, RegistryId, SafetyState,
@@ -70,6 +70,8 @@ pub(crate) struct Context {
     pub own_member: Option<usize>,
     pub timing: Timing,
     pub limits: LaneLimits,
+    /// Newcomers and former members together count as the peer `None`.
+    pub uplink: UplinkController<Option<usize>>,
     pub rng: ChaCha12Rng,
     pub actions: Vec<Action>,
     signers: Signers,
@@ -79,6 +81,7 @@ pub(crate) struct Context {
 
 impl Context {
     pub fn new(
+        now_ms: u64,
         local: Arc<LocalOperator>,
         committee: Arc<Committee>,
         secret_seed: [u8; 32],
@@ -97,9 +100,17 @@ impl Context {
         )
         .expect("governance validates vote keys");
         let timing = Timing::new(&local.parameters);
+        let limits = LaneLimits::new(&local.parameters, &timing, committee.members.len());
+        let uplink_limits = UplinkLimits {
+            min_bytes_per_second: limits.bytes_per_second,
+            interval_ms: timing.round_ms,
+            measurement_ms: timing.timeout_ms,
+            max_queue_ms: timing.max_queue_ms,
+        };
         Self {
             own_member: committee.find_index(local.id),
-            limits: LaneLimits::new(&local.parameters, &timing, committee.members.len()),
+            limits,
+            uplink: UplinkController::new(now_ms, uplink_limits),
             timing,
             rng,
             actions: Vec::new(),

@@ -1,6 +1,7 @@
 //! Every limit of lanes and consensus on bytes, batches and blocks.
 //!
-//! Those of flow control derive from the ordering rate and `Timing`. The constants bound memory.
+//! Those of flow control derive from `Timing` and from the measured capacity, which the ordering rate
+//! bounds. The constants bound memory.
 
 use std::ops::Range;
 
@@ -19,10 +20,17 @@ pub(crate) const MAX_LANE_BATCHES: u64 = 64;
 /// Uncommitted bytes of all lanes together, unless that leaves a lane below `MIN_LANE_BYTES`.
 const MAX_STORED_BYTES: usize = 64 * 1024 * 1024;
 const MIN_LANE_BYTES: usize = 4 * MAX_BATCH_BYTES;
+/// The limits on bytes in flight derive from this multiple of the measured capacity. A third of the
+/// quotas may be unused, and only half of a quota may wait for verification and reports.
+const CAPACITY_HEADROOM_PERCENT: u64 = 250;
 pub(crate) const MAX_RUNNING_JOBS: usize = 4;
 /// Committed but unexecuted blocks at which an operator accepts no more, which bounds its memory.
 /// At half as many it stops voting.
 pub const MAX_UNEXECUTED_BLOCKS: u64 = 128;
+
+fn compute_bytes(bytes_per_second: u64, duration_ms: u64) -> usize {
+    (bytes_per_second.saturating_mul(duration_ms) / 1_000) as usize
+}
 
 /// Returns the bytes for which `request` counts. One that is shorter than a transfer costs a
 /// signature check all the same.
@@ -41,7 +49,7 @@ pub fn compute_batch_limit(parameters: &Parameters, member_count: usize) -> usiz
     LaneLimits::new(parameters, &Timing::new(parameters), member_count).batch_bytes
 }
 
-/// The limits that follow from the ordering rate and the size of the committee.
+/// The limits that follow from the ordering rate, the capacity and the size of the committee.
 #[derive(Debug)]
 pub(crate) struct LaneLimits {
     /// The ordering rate.
@@ -52,8 +60,12 @@ pub(crate) struct LaneLimits {
     pub window_bytes: usize,
     /// One lane's equal share of them.
     pub quota_bytes: usize,
+    /// Admitted bytes that wait unbatched at their owner.
+    pub backlog_bytes: usize,
     /// See `compute_batch_limit`.
     pub batch_bytes: usize,
+    /// The weight at which an own batch is full.
+    pub own_batch_bytes: usize,
     /// Most bytes of one lane that an operator stores, and most unverified ones that one peer relays.
     pub lane_bytes: usize,
     /// A verification job is full at the lower bound, and grows to the upper one under a backlog.
@@ -62,6 +74,7 @@ pub(crate) struct LaneLimits {
     pub max_backlog_blocks: u64,
     /// Small requests that one peer may send per second.
     pub peer_requests_per_second: u64,
+    member_count: usize,
     max_allowance_ms: u64,
     /// Keeps the batches that become due in one round within a third of `MAX_BLOCK_BATCHES`.
     min_service_ms: u64,
@@ -72,19 +85,18 @@ impl LaneLimits {
         let bytes_per_second = parameters
             .max_requests_per_second
             .saturating_mul(TRANSFER_BYTES as u64);
-        let compute_bytes =
-            |duration_ms| (bytes_per_second.saturating_mul(duration_ms) / 1_000) as usize;
-        let window_bytes =
-            compute_bytes(timing.window_ms).clamp(2 * member_count, MAX_STORED_BYTES);
-        let compute_job_bytes = |duration_ms| compute_bytes(duration_ms).clamp(1, MIN_LANE_BYTES);
-        let limits = Self {
+        let mut limits = Self {
             bytes_per_second,
             share_bytes_per_second: (bytes_per_second / member_count as u64).max(1),
-            window_bytes,
-            quota_bytes: window_bytes / member_count,
-            batch_bytes: (compute_bytes(timing.max_batch_ms) / member_count).min(MAX_BATCH_BYTES),
+            window_bytes: 0,
+            quota_bytes: 0,
+            backlog_bytes: 0,
+            batch_bytes: (compute_bytes(bytes_per_second, timing.max_batch_ms) / member_count)
+                .min(MAX_BATCH_BYTES),
+            own_batch_bytes: 0,
             lane_bytes: (MAX_STORED_BYTES / member_count).max(MIN_LANE_BYTES),
-            job_bytes: compute_job_bytes(timing.job_ms.start)..compute_job_bytes(timing.job_ms.end),
+            job_bytes: 0..0,
+            member_count,
             max_backlog_blocks: (timing.timeout_ms / timing.round_ms)
                 .clamp(4, MAX_UNEXECUTED_BLOCKS / 4),
             peer_requests_per_second: 5_000 / timing.block_request_ms,
@@ -92,6 +104,7 @@ impl LaneLimits {
             min_service_ms: (3 * timing.round_ms * member_count as u64)
                 .div_ceil(MAX_BLOCK_BATCHES as u64),
         };
+        limits.set_capacity(timing, bytes_per_second);
         assert!(
             limits.batch_bytes <= limits.quota_bytes / 2 && limits.quota_bytes <= limits.lane_bytes,
             "expected a quota of at least two batches and at most lane_bytes in {limits:?}"
@@ -99,9 +112,33 @@ impl LaneLimits {
         limits
     }
 
+    /// Derives the limits of flow control from the measured `capacity`, in bytes a second, which is at
+    /// most the ordering rate.
+    ///
+    /// The backlog holds `Timing::window_ms` of it, which outlasts the `Retry-After` of a refusal. The
+    /// limits on bytes in flight have `CAPACITY_HEADROOM_PERCENT`, up to the ordering rate.
+    pub fn set_capacity(&mut self, timing: &Timing, capacity: u64) {
+        let (member_count, max_rate) = (self.member_count, self.bytes_per_second);
+        let rate =
+            (capacity.saturating_mul(CAPACITY_HEADROOM_PERCENT) / 100).clamp(capacity, max_rate);
+        let compute_window =
+            |rate| compute_bytes(rate, timing.window_ms).clamp(2 * member_count, MAX_STORED_BYTES);
+        self.window_bytes = compute_window(rate);
+        self.quota_bytes = self.window_bytes / member_count;
+        self.backlog_bytes = compute_window(capacity) / member_count;
+        self.own_batch_bytes =
+            (compute_bytes(rate, timing.max_batch_ms) / member_count).min(self.batch_bytes);
+        // The cost of a signature rises steeply in smaller jobs.
+        let min_job_bytes =
+            compute_bytes(max_rate, timing.job_ms.start / 4).clamp(1, MIN_LANE_BYTES);
+        let compute_job =
+            |duration_ms| compute_bytes(rate, duration_ms).clamp(min_job_bytes, MIN_LANE_BYTES);
+        self.job_bytes = compute_job(timing.job_ms.start)..compute_job(timing.job_ms.end);
+    }
+
     /// Returns the bytes that the ordering rate carries in `duration_ms`.
     pub fn compute_ordered_bytes(&self, duration_ms: u64) -> usize {
-        (self.bytes_per_second.saturating_mul(duration_ms) / 1_000) as usize
+        compute_bytes(self.bytes_per_second, duration_ms)
     }
 
     /// Returns the payload bytes after which a block, `elapsed_ms` after its parent, is full. Its

@@ -14,6 +14,8 @@ pub struct Progress {
     pub is_voting: bool,
     /// How long the sender's committed blocks wait for their execution.
     pub execution_delay_ms: u16,
+    /// Whether batches wait for the sender's verification, disk or execution.
+    pub is_saturated: bool,
     /// For each lane in committee order, the sequence up to which the sender holds every batch.
     #[borsh(serialize_with = "write_numbers", deserialize_with = "read_numbers")]
     pub held_sequences: Vec<u64>,
@@ -92,7 +94,7 @@ mod tests {
 
     #[test]
     fn encode_each_list_at_the_width_of_its_largest_number() {
-        for (largest, expected_length) in [(0, 231), (255, 331), (256, 431), (u64::MAX, 1_031)] {
+        for (largest, expected_length) in [(0, 232), (255, 332), (256, 432), (u64::MAX, 1_032)] {
             let progress = Progress {
                 held_sequences: (1..=100).map(|index| largest / index).collect(),
                 echoes_ms: (0..100)

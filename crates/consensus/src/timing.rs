@@ -76,8 +76,8 @@ pub(crate) struct Timing {
     pub max_repair_pause_ms: u64,
     /// Time for the remaining operators to fetch a batch that a quorum reports.
     pub repair_grace_ms: u64,
-    /// Time that round trips may spend in queues before the responses to peers are slowed.
-    pub max_response_queue_ms: u64,
+    /// Time that round trips may spend in queues before batches and responses are slowed.
+    pub max_queue_ms: u64,
     /// How long a relayed batch is accepted after it was requested.
     pub relay_window_ms: u64,
     /// Reports older than this are ignored.
@@ -85,16 +85,18 @@ pub(crate) struct Timing {
     /// Time after a restart in which peers return the own lane's unordered batches.
     pub lane_restart_ms: u64,
 
-    /// The window holds this much time of the ordering rate.
+    /// The window holds at most this much time of the ordering rate.
     pub window_ms: u64,
     /// An operator sheds its clients if its commits wait this long for their execution, for this long.
     pub shedding_delay_ms: u64,
     pub shedding_ms: u64,
     /// The window closes while a committed block has waited this long for its execution.
     pub max_execution_delay_ms: u64,
-    /// The window shrinks after a write that takes this much longer than the shortest recent one.
+    /// An operator is saturated while batches wait this long for their verification.
+    pub max_verification_delay_ms: u64,
+    /// An operator is saturated after a write that takes this much longer than the shortest recent one.
     pub max_write_excess_ms: u64,
-    /// Time over which the committed rate is measured.
+    /// Time over which the committed rate and the capacity are measured.
     pub load_ms: u64,
     /// A batch holds at most this much time of an equal share.
     pub max_batch_ms: u64,
@@ -166,7 +168,7 @@ impl Timing {
             repair_timeout_ms: step_ms * 11 / 5,
             max_repair_pause_ms: 64 * step_ms,
             repair_grace_ms: 3 * step_ms,
-            max_response_queue_ms: (timeout_ms / 12).max(PERIOD_MS / 40),
+            max_queue_ms: timeout_ms.max(PERIOD_MS * 3 / 10) / 6,
             relay_window_ms: PERIOD_MS,
             max_report_age_ms: PERIOD_MS / 2,
             lane_restart_ms: 7 * step_ms,
@@ -176,6 +178,7 @@ impl Timing {
             shedding_ms: PERIOD_MS / 4,
             max_execution_delay_ms: timeout_ms / 2,
             max_write_excess_ms: timeout_ms.max(PERIOD_MS * 3 / 10) / 5,
+            max_verification_delay_ms: PERIOD_MS / 10,
             load_ms: PERIOD_MS,
             max_batch_ms: timeout_ms / 3,
             job_ms: PERIOD_MS / 100..PERIOD_MS / 40,

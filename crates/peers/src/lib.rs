@@ -13,6 +13,7 @@ mod retry_budget;
 mod score;
 mod send_queue;
 mod shared_rate;
+mod uplink;
 mod window;
 
 pub use fetcher::{FetchLimits, Fetcher, Verdict};
@@ -20,3 +21,4 @@ pub use rate_limiter::RateLimiter;
 pub use score::{MIN_BAN_MS, PeerScore};
 pub use send_queue::{FRAME_LIFETIME, Frame, RECEIVE_TIMEOUT, SendQueue};
 pub use shared_rate::SharedRateLimiter;
+pub use uplink::{UplinkController, UplinkLimits};

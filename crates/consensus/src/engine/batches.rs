@@ -97,6 +97,19 @@ impl Consensus {
         u64::from(self.is_execution_behind()) * self.context.timing.slow_round_ms
     }
 
+    /// Updates the two estimates of flow control: the rate of the own link, and that of the quorum.
+    pub(super) fn update_flow_control(&mut self, now_ms: u64) {
+        let queue_ms = self.latency.compute_queue_delay_ms(&self.context, now_ms);
+        self.context.uplink.update_rate(now_ms, queue_ms);
+        self.own_lane
+            .record_queue_delay(&self.context, now_ms, queue_ms);
+        let delay_ms = (self.scheduler).measure_delay_ms(&self.context, now_ms, &self.lanes);
+        let has_queue =
+            delay_ms > self.context.timing.max_verification_delay_ms || self.is_execution_behind();
+        let observed = (self.lanes.processed_bytes, has_queue);
+        (self.capacity).update_estimate(&mut self.context, now_ms, &self.peers, observed);
+    }
+
     pub(super) fn start_verification(&mut self, now: Now) {
         let now_ms = now.monotonic_ms;
         let preparation_ms =

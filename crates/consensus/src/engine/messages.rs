@@ -90,7 +90,10 @@ impl Consensus {
         let block =
             (proposal.map(|proposal| &proposal.block)).or_else(|| self.chain.get_block(&hash));
         if let Some(block) = block
-            && self.repair.serving.try_charge_block(now_ms, sender, block)
+            && self
+                .repair
+                .serving
+                .try_charge_block(&mut self.context, now_ms, sender, block)
         {
             let body =
                 (proposal.cloned()).map_or_else(|| Body::Block(block.clone()), Body::Proposal);

@@ -25,7 +25,7 @@ use crate::{
     context::Context,
     execution_delay::ExecutionDelay,
     handover_votes::HandoverVotes,
-    lanes::{Lanes, OwnLane, RecentRequests, Repair, Scheduler},
+    lanes::{Capacity, Lanes, OwnLane, RecentRequests, Repair, Scheduler},
     latency::Latency,
     leader::{Leader, ProposalInputs},
     leader_monitor::LeaderMonitor,
@@ -92,6 +92,7 @@ pub struct Consensus {
     chain: Chain,
     lanes: Lanes,
     own_lane: OwnLane,
+    capacity: Capacity,
     last_poll: Now,
     scheduler: Scheduler,
     repair: Repair,
@@ -144,7 +145,7 @@ impl Consensus {
     pub fn new(now: Now, local: Arc<LocalOperator>, start: EpochStart) -> Self {
         let (now_ms, parameters, epoch) =
             (now.monotonic_ms, local.parameters, start.committee.epoch);
-        let mut context = Context::new(local, start.committee, start.secret_seed);
+        let mut context = Context::new(now_ms, local, start.committee, start.secret_seed);
         // An operator that has voted in a later epoch only follows this one.
         context.own_member.take_if(|_| start.safety.epoch > epoch);
         let fresh = SafetyState {
@@ -157,10 +158,8 @@ impl Consensus {
         } else {
             fresh
         };
-        let (member_count, lanes) = (
-            context.get_member_count(),
-            Lanes::new(&context, &start.position),
-        );
+        let member_count = context.get_member_count();
+        let lanes = Lanes::new(&context, &start.position);
         let needs_probe = (context.own_member.is_some() && !start.is_continuation)
             || (safety.is_vote_log_incomplete && start.safety.epoch <= epoch);
         let cut_delay_ms = u64::from(!start.is_continuation) * context.timing.lane_restart_ms;
@@ -168,10 +167,11 @@ impl Consensus {
         let request_rate = context.limits.peer_requests_per_second;
         let mut consensus = Self {
             probe: needs_probe.then(|| Probe::new(&mut context, now_ms)),
-            own_lane: OwnLane::new(&context, recent.clone(), now_ms + cut_delay_ms),
+            own_lane: OwnLane::new(recent.clone(), now_ms + cut_delay_ms),
+            capacity: Capacity::new(&context, now_ms),
             last_poll: now,
             scheduler: Scheduler::new(recent, member_count),
-            repair: Repair::new(&mut context, now_ms),
+            repair: Repair::new(&mut context),
             peers: Peers::new(now_ms, member_count),
             voter: Voter::new(parameters.round_interval_ms),
             leader: None,
@@ -318,11 +318,8 @@ impl Consensus {
 
     /// Returns the part of `compute_admission_budget` that waits unbatched.
     pub fn get_backlog_limit(&self) -> usize {
-        (self
-            .own_lane
-            .pacer
-            .compute_backlog_limit(&self.context, &self.lanes))
-        .min(self.context.limits.quota_bytes)
+        OwnLane::compute_backlog_limit(&self.context, &self.lanes)
+            .min(self.context.limits.backlog_bytes)
     }
 
     /// Returns one lane's equal share of the ordering rate.
@@ -333,13 +330,13 @@ impl Consensus {
     /// Returns whether the link has room for a response to `peer`, which need not be a member.
     pub fn may_respond(&self, peer: OperatorId) -> bool {
         let member = self.context.committee.find_index(peer);
-        self.has_ended() || self.repair.serving.pacer.may_respond(member)
+        self.has_ended() || self.context.uplink.may_respond(&member)
     }
 
     /// Records a response of `byte_count` that another component sends to `peer`.
     pub fn record_response(&mut self, peer: OperatorId, byte_count: usize) {
         let member = self.context.committee.find_index(peer);
-        (self.repair.serving.pacer).record_response(member, byte_count);
+        self.context.uplink.record_response(member, byte_count);
     }
 
     /// Submits to `next`, the following epoch, the own requests that this epoch did not order.
@@ -505,6 +502,7 @@ impl Consensus {
             committed_height: self.chain.committed.height,
             is_voting: self.is_voting(),
             execution_delay_ms: self.execution_delay.get_delay_ms(now_ms),
+            is_saturated: self.capacity.is_saturated,
             held_sequences,
             sent_ms: now_ms as u16,
             echoes_ms: self.latency.list_echoes(&self.context, now_ms),
@@ -534,7 +532,7 @@ impl Consensus {
     fn run_timers(&mut self, now: Now) {
         let now_ms = now.monotonic_ms;
         self.latency.remove_expired_writes(now_ms);
-        (self.lanes.window_scale).increase_if_due(&self.context.timing, now_ms);
+        self.update_flow_control(now_ms);
         self.advance_probe(now_ms);
         self.repair.scan_lanes(
             &mut self.context,
@@ -555,11 +553,6 @@ impl Consensus {
                     || self.chain.committed.height > max_height
                     || self.is_honest_member_above(now_ms, max_height);
         }
-        let compute_delay_ms = || self.latency.compute_queue_delay_ms(&self.context, now_ms);
-        self.own_lane
-            .pacer
-            .update_rate(&self.context, now_ms, compute_delay_ms);
-        (self.repair.serving.pacer).update_rate(now_ms, compute_delay_ms);
         if self.is_ordering() {
             self.send_new_view(now_ms);
             self.monitor_leader(now);

@@ -66,7 +66,10 @@ impl Consensus {
         for member in 0..self.context.get_member_count() {
             if now_ms < self.relays.expiries_ms[member]
                 && self.leader.is_none()
-                && self.repair.serving.try_charge_block(now_ms, member, block)
+                && self
+                    .repair
+                    .serving
+                    .try_charge_block(&mut self.context, now_ms, member, block)
             {
                 self.context
                     .send_message(member, Body::Block(block.clone()));

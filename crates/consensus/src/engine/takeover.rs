@@ -25,10 +25,10 @@ impl Consensus {
         if duration_ms > self.context.timing.round_ms {
             tracing::debug!(duration_ms, "slow log write");
         }
-        let (timing, now_ms) = (&self.context.timing, self.last_poll.monotonic_ms);
+        let now_ms = self.last_poll.monotonic_ms;
         let min_write_ms = self.latency.find_min_write_ms().unwrap_or(duration_ms);
-        (self.lanes.window_scale).record_write(
-            timing,
+        self.capacity.record_write(
+            &self.context,
             now_ms,
             duration_ms.saturating_sub(min_write_ms),
         );

@@ -1,20 +1,19 @@
 //! Lanes: each operator's numbered sequence of batches, and their dissemination.
 
 mod backlog;
+mod capacity;
 mod neighbors;
 mod own;
-mod pacer;
 mod recent;
 mod repair;
-mod response_pacer;
 mod scheduler;
 mod serving;
 mod store;
 mod verdict;
 mod verification;
-mod window_scale;
 
 pub use self::verdict::VerifiedBatches;
+pub(crate) use capacity::Capacity;
 pub(crate) use own::OwnLane;
 pub use own::sign_batch;
 pub(crate) use recent::RecentRequests;

@@ -11,7 +11,7 @@ use vidalia_types::{
     hash_parts, split_payload,
 };
 
-use super::{Lane, Lanes, Scheduler, backlog::Backlog, pacer::Pacer, recent::SharedRequests};
+use super::{Lane, Lanes, Scheduler, backlog::Backlog, recent::SharedRequests};
 use crate::{
     Action, Body,
     context::Context,
@@ -54,7 +54,8 @@ fn get_sequence(batch: &ParsedBatch) -> u64 {
 
 pub(crate) struct OwnLane {
     pub backlog: Backlog,
-    pub pacer: Pacer,
+    /// Since when the link or the core is so far behind that clients are served sooner elsewhere.
+    congestion_start_ms: Option<u64>,
     /// The new batches that are not durable yet, with their weights.
     unsynced: VecDeque<(Arc<ParsedBatch>, usize)>,
     /// The logged batches of an earlier instance that are not in the lane yet, by sequence.
@@ -66,10 +67,10 @@ pub(crate) struct OwnLane {
 
 impl OwnLane {
     /// `first_cut_ms` leaves an operator that has lost its log time to fetch its earlier batches.
-    pub fn new(context: &Context, recent: SharedRequests, first_cut_ms: u64) -> Self {
+    pub fn new(recent: SharedRequests, first_cut_ms: u64) -> Self {
         Self {
             backlog: Backlog::new(recent),
-            pacer: Pacer::new(context),
+            congestion_start_ms: None,
             unsynced: VecDeque::new(),
             restored: VecDeque::new(),
             first_cut_ms,
@@ -161,6 +162,25 @@ impl OwnLane {
         true
     }
 
+    /// Records the result of `Latency::compute_queue_delay_ms`.
+    pub fn record_queue_delay(&mut self, context: &Context, now_ms: u64, queue_ms: u64) {
+        self.congestion_start_ms = (queue_ms > context.timing.timeout_ms / 2)
+            .then(|| self.congestion_start_ms.unwrap_or(now_ms));
+    }
+
+    /// Returns the backlog beyond which the link makes a client wait longer than another operator would.
+    /// It is short if the link limits a lane that has far more in flight than the average one.
+    pub fn compute_backlog_limit(context: &Context, lanes: &Lanes) -> usize {
+        let own_bytes = (context.own_member).map_or(0, |own| lanes.lanes[own].byte_count);
+        let is_hot = 2 * own_bytes * lanes.lanes.len() > 5 * lanes.byte_count;
+        let duration_ms = match is_hot && context.uplink.is_lane_limited() {
+            true => context.timing.max_batch_ms.max(1),
+            false => context.timing.window_ms,
+        };
+        let rate = context.uplink.get_lane_limit() / lanes.lanes.len() as u64;
+        rate.saturating_mul(duration_ms).div_ceil(1_000) as usize
+    }
+
     /// Returns the bytes of requests that the lane `own` can admit: what it can send now, and
     /// a quota for the backlog.
     pub fn compute_budget(
@@ -175,12 +195,15 @@ impl OwnLane {
             .is_some_and(|head| now_ms > head.held_ms + context.timing.max_waiting_ms);
         let is_draining = (lane.find_commit(lane.committed_sequence))
             .is_some_and(|commit| now_ms < commit.time_ms + context.timing.timeout_ms);
-        if (is_stalled && !is_draining) || lane.is_forked(now_ms) {
+        // A lasting queue may be the whole network's, and shows in the age of the own batches otherwise.
+        let is_congested = (self.congestion_start_ms)
+            .is_some_and(|ms| now_ms < ms + context.timing.max_waiting_ms);
+        if (is_stalled && !is_draining) || is_congested || lane.is_forked(now_ms) {
             return 0;
         }
         let max_bytes = self.compute_sendable_bytes(context, now_ms, (lanes, scheduler), own)
-            + limits.quota_bytes;
-        let max_bytes = max_bytes.min(self.pacer.compute_backlog_limit(context, lanes));
+            + limits.backlog_bytes;
+        let max_bytes = max_bytes.min(Self::compute_backlog_limit(context, lanes));
         let free_bytes = max_bytes.saturating_sub(self.backlog.waiting_bytes);
         free_bytes.min(limits.lane_bytes.saturating_sub(self.backlog.total_bytes))
     }
@@ -229,18 +252,20 @@ impl OwnLane {
                 .max(now_ms + context.timing.slow_round_ms + skipped_ms);
             self.backlog.review_deferred_requests((context, lanes), now);
         }
-        let max_bytes = context.limits.batch_bytes;
+        let max_bytes = context.limits.own_batch_bytes;
         let retained_bytes = if is_due { 0 } else { max_bytes };
         while let Some(own) = own
             && self.backlog.waiting_bytes > retained_bytes
-            && self.pacer.may_send(context, now_ms)
+            && context.uplink.may_send_batch(now_ms)
             && self.compute_sendable_bytes(context, now_ms, (lanes, scheduler), own) > 0
         {
             let payload = self.backlog.take_payload((context, lanes), now, max_bytes);
             if payload.is_empty() {
                 break;
             }
-            self.pacer.record_batch(context, now_ms, payload.len());
+            // A single large request counts as no more than a full batch, so that it does not stop the lane.
+            let byte_count = payload.len().min(context.limits.batch_bytes);
+            (context.uplink).record_batch(now_ms, byte_count * lanes.lanes.len());
             let (local, sequence) = (
                 &context.local,
                 self.get_last_sequence(&lanes.lanes[own]) + 1,

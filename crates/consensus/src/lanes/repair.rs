@@ -98,7 +98,7 @@ pub(crate) struct Repair {
 }
 
 impl Repair {
-    pub fn new(context: &mut Context, now_ms: u64) -> Self {
+    pub fn new(context: &mut Context) -> Self {
         // The timeout is fixed, because the deadline of the leader depends on it. One peer may be
         // the only holder for every lane.
         let limits = FetchLimits {
@@ -119,7 +119,7 @@ impl Repair {
                 context.rng.random(),
             ),
             neighbors: Neighbors::new(context.get_member_count()),
-            serving: ServingLimits::new(context, now_ms),
+            serving: ServingLimits::new(context),
             next_scan_ms: 0,
         }
     }
@@ -461,9 +461,10 @@ impl Repair {
     ) {
         for query in queries.iter().take(MAX_BLOCK_BATCHES) {
             let lane = context.committee.find_index(query.lane);
-            let Some(lane) =
-                lane.filter(|_| self.serving.try_charge_query(now_ms, peer, is_vote_awaited))
-            else {
+            let Some(lane) = lane.filter(|_| {
+                self.serving
+                    .try_charge_query(context, now_ms, peer, is_vote_awaited)
+            }) else {
                 return;
             };
             let batch = match &query.digest {
@@ -478,7 +479,7 @@ impl Repair {
             };
             if let Some(batch) = batch {
                 let byte_count = batch.get_batch().payload.len();
-                (self.serving).charge_batch(now_ms, peer, is_vote_awaited, byte_count);
+                (self.serving).charge_batch(context, now_ms, peer, is_vote_awaited, byte_count);
                 context.send_message(peer, Body::Batch(batch.get_batch().clone()));
             }
         }

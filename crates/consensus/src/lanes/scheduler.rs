@@ -81,6 +81,12 @@ pub(crate) struct Scheduler {
     sender_bytes: Vec<[usize; 2]>,
     running_bytes: usize,
     running_job_count: usize,
+    /// The weight of all batches that have left the queues.
+    removed_bytes: u64,
+    /// When the current measurement of the delay began, and the `removed_bytes` at which it ends.
+    measurement: (u64, u64),
+    /// The result of the last one.
+    delay_ms: u64,
     /// The batches that the current proposal names.
     required: Vec<Key>,
     next_lane: usize,
@@ -98,6 +104,9 @@ impl Scheduler {
             sender_bytes: vec![[0; 2]; member_count],
             running_bytes: 0,
             running_job_count: 0,
+            removed_bytes: 0,
+            measurement: (0, 0),
+            delay_ms: 0,
             required: Vec::new(),
             next_lane: 0,
             next_job_ms: None,
@@ -177,6 +186,7 @@ impl Scheduler {
     fn remove_batch(&mut self, key: Key) -> Option<ReceivedBatch> {
         let received = self.queues[key.0].batches.remove(&key)?;
         self.queues[key.0].byte_count -= received.weight;
+        self.removed_bytes += received.weight as u64;
         *self.get_sender_bytes(&received) -= received.weight;
         self.running_bytes -= usize::from(received.is_running) * received.weight;
         Some(received)
@@ -278,6 +288,27 @@ impl Scheduler {
             .filter(|received| !received.is_running)
     }
 
+    fn compute_eligible_bytes(&self, state: (&Context, u64, &Lanes)) -> usize {
+        (0..self.queues.len())
+            .filter(|lane| self.queues[*lane].byte_count > 0)
+            .flat_map(|lane| self.iterate_eligible(state, lane))
+            .map(|received| received.weight)
+            .sum()
+    }
+
+    /// Returns the time in which the verifier works off its queue. What waits for room in the
+    /// window is not in that queue, so a slow leader or network does not count.
+    pub fn measure_delay_ms(&mut self, context: &Context, now_ms: u64, lanes: &Lanes) -> u64 {
+        let queued_bytes =
+            self.running_bytes + self.compute_eligible_bytes((context, now_ms, lanes));
+        let (start_ms, end_bytes) = self.measurement;
+        if queued_bytes == 0 || self.removed_bytes >= end_bytes {
+            self.delay_ms = u64::from(queued_bytes > 0 && end_bytes > 0) * (now_ms - start_ms);
+            self.measurement = (now_ms, self.removed_bytes + queued_bytes as u64);
+        }
+        self.delay_ms.max(now_ms - self.measurement.0)
+    }
+
     pub fn get_deadline_ms(&self) -> Option<u64> {
         self.next_job_ms
     }
@@ -297,11 +328,7 @@ impl Scheduler {
                 .filter_map(|key| self.find_waiting(*key))
                 .filter(|received| lanes.is_required(&received.digest));
             let required_bytes: usize = required.clone().map(|received| received.weight).sum();
-            let eligible_bytes: usize = (0..self.queues.len())
-                .filter(|lane| self.queues[*lane].byte_count > 0)
-                .flat_map(|lane| self.iterate_eligible((context, now_ms, lanes), lane))
-                .map(|received| received.weight)
-                .sum();
+            let eligible_bytes = self.compute_eligible_bytes((context, now_ms, lanes));
             let required = Vec::from_iter(required.map(ReceivedBatch::get_key));
             if required_bytes + eligible_bytes == 0 {
                 self.next_job_ms = None;

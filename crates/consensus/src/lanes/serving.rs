@@ -3,7 +3,6 @@
 use vidalia_peers::{RateLimiter, SharedRateLimiter};
 use vidalia_types::{BatchReference, Block, limits::MAX_BLOCK_BATCHES};
 
-use super::response_pacer::ResponsePacer;
 use crate::context::Context;
 
 /// Each query costs this fraction of what a peer may fetch in a second, so misses are limited too.
@@ -13,7 +12,7 @@ const FULL_RATE_VOTER_COUNT: u64 = 4;
 /// The block references that one peer may fetch in a round interval.
 const REFERENCES_PER_ROUND: usize = MAX_BLOCK_BATCHES * 3 / 2;
 
-/// Byte budgets by member index.
+/// Byte budgets by member index. `Context::uplink` limits their sum.
 pub(crate) struct ServingLimits {
     /// Each peer gets two equal shares of the ordering rate, so `f` slow or faulty ones cost less
     /// than the own lane at its share.
@@ -24,14 +23,12 @@ pub(crate) struct ServingLimits {
     /// Is charged for all three, and limits only `vote_batches`.
     shared: SharedRateLimiter<usize>,
     query_bytes: usize,
-    /// A voter may exceed the rate of `pacer` by this much for the batches of a proposal.
+    /// A voter may exceed the rate of `Context::uplink` by this much for the batches of a proposal.
     vote_burst_bytes: u64,
-    /// Limits all three, together with the responses outside consensus.
-    pub pacer: ResponsePacer,
 }
 
 impl ServingLimits {
-    pub fn new(context: &Context, now_ms: u64) -> Self {
+    pub fn new(context: &Context) -> Self {
         let vote_rate = 2 * context.limits.lane_bytes as u64;
         let rate = vote_rate.min(context.limits.share_bytes_per_second.saturating_mul(2));
         let round_bytes = (REFERENCES_PER_ROUND * size_of::<BatchReference>()) as u64;
@@ -46,7 +43,6 @@ impl ServingLimits {
             ),
             query_bytes: rate.div_ceil(MAX_QUERIES_PER_SECOND) as usize,
             vote_burst_bytes: vote_rate / FULL_RATE_VOTER_COUNT,
-            pacer: ResponsePacer::new(now_ms, &context.timing, &context.limits),
         }
     }
 
@@ -58,16 +54,24 @@ impl ServingLimits {
     }
 
     /// Charges one batch query of `peer`, and returns whether it may be answered.
-    pub fn try_charge_query(&mut self, now_ms: u64, peer: usize, is_vote_awaited: bool) -> bool {
+    pub fn try_charge_query(
+        &mut self,
+        context: &Context,
+        now_ms: u64,
+        peer: usize,
+        is_vote_awaited: bool,
+    ) -> bool {
         let query_bytes = self.query_bytes;
         let burst_bytes = u64::from(is_vote_awaited) * self.vote_burst_bytes;
-        (self.pacer.may_respond(Some(peer)) || self.pacer.get_debt(Some(peer)) < burst_bytes)
+        (context.uplink.may_respond(&Some(peer))
+            || context.uplink.get_debt(&Some(peer)) < burst_bytes)
             && (!is_vote_awaited || self.shared.check_budget(now_ms, peer))
             && (self.select_batch_limiter(is_vote_awaited)).try_take(now_ms, peer, query_bytes)
     }
 
     pub fn charge_batch(
         &mut self,
+        context: &mut Context,
         now_ms: u64,
         peer: usize,
         is_vote_awaited: bool,
@@ -75,18 +79,24 @@ impl ServingLimits {
     ) {
         (self.select_batch_limiter(is_vote_awaited)).charge_tokens(now_ms, peer, byte_count);
         self.shared.charge_tokens(now_ms, peer, byte_count);
-        self.pacer.record_response(Some(peer), byte_count);
+        context.uplink.record_response(Some(peer), byte_count);
     }
 
     /// Charges `block` to `peer` if it may be sent, and returns whether it may.
-    pub fn try_charge_block(&mut self, now_ms: u64, peer: usize, block: &Block) -> bool {
+    pub fn try_charge_block(
+        &mut self,
+        context: &mut Context,
+        now_ms: u64,
+        peer: usize,
+        block: &Block,
+    ) -> bool {
         let byte_count = size_of_val(block.batches.as_slice());
-        let is_allowed =
-            self.pacer.may_respond(Some(peer)) && self.blocks.try_take(now_ms, peer, byte_count);
+        let is_allowed = context.uplink.may_respond(&Some(peer))
+            && self.blocks.try_take(now_ms, peer, byte_count);
         if is_allowed {
             self.shared.charge_tokens(now_ms, peer, byte_count);
             // A control message is sent in two copies.
-            self.pacer.record_response(Some(peer), 2 * byte_count);
+            context.uplink.record_response(Some(peer), 2 * byte_count);
         }
         is_allowed
     }

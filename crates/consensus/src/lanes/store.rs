@@ -11,7 +11,6 @@ use std::{
 
 use vidalia_types::{BATCH_NAMESPACE, BatchDigest, BatchHeader, ChainPosition, ParsedBatch};
 
-use super::window_scale::WindowScale;
 use crate::{
     ForkEvidence,
     context::Context,
@@ -204,7 +203,8 @@ pub(crate) struct Lanes {
     pub has_long_rounds: bool,
     /// Set while execution is behind.
     pub is_window_closed: bool,
-    pub window_scale: WindowScale,
+    /// The weight of all batches that have become ready, or have committed before that.
+    pub processed_bytes: u64,
     /// The sum of `byte_count` over `lanes`.
     pub byte_count: usize,
     /// Batches that the current proposal names and the lanes lack, and those that have arrived.
@@ -234,15 +234,14 @@ impl Lanes {
             has_long_rounds: false,
             forked_bytes: 0,
             is_window_closed: false,
-            window_scale: WindowScale::default(),
+            processed_bytes: 0,
             byte_count: 0,
             required: BTreeMap::new(),
         }
     }
 
     /// Returns the bytes by which `lane` may grow after `added_bytes` more in it and in all lanes:
-    /// up to `quota_bytes`, or until the lanes that are not forked use half of the window. Both
-    /// limits are scaled by `window_scale`.
+    /// up to `quota_bytes`, or until the lanes that are not forked use half of the window.
     ///
     /// A closed window still admits a batch now and then. Otherwise a leader could hide an omission
     /// by keeping execution busy.
@@ -262,8 +261,6 @@ impl Lanes {
             return usize::from(lane_bytes == 0 && is_starved);
         }
         let idle_bytes = usize::from(!lane.is_forked(now_ms)) * context.limits.window_bytes / 2;
-        let [idle_bytes, quota_bytes] =
-            [idle_bytes, quota_bytes].map(|bytes| self.window_scale.scale_bytes(bytes));
         idle_bytes
             .saturating_sub(self.byte_count.saturating_sub(self.forked_bytes) + added_bytes.1)
             .max(quota_bytes.saturating_sub(lane_bytes))
@@ -298,6 +295,7 @@ impl Lanes {
             for (_, slot) in slots.filter(|(_, slot)| slot.ready_ms.is_none()) {
                 slot.ready_ms = Some(now_ms);
                 lane.unready_bytes -= slot.weight;
+                self.processed_bytes += slot.weight as u64;
             }
         }
     }
@@ -410,6 +408,10 @@ impl Lanes {
         lane: usize,
         digest: BatchDigest,
     ) -> Option<(usize, u64)> {
+        let head = self.lanes[lane]
+            .get_head()
+            .filter(|slot| slot.ready_ms.is_none());
+        self.processed_bytes += head.map_or(0, |slot| slot.weight as u64);
         self.update_lane(now_ms, lane, |lane| {
             let due_ms = lane.find_due_ms(context, 0);
             lane.served_ms = due_ms.unwrap_or(now_ms).min(now_ms);

@@ -514,22 +514,3 @@ fn leave_the_window_of_a_forked_lane_to_busy_ones() {
     harness.deliver_message(1, Body::Batch(build_batch(1, 1, &build_request(1, 0))));
     assert_eq!(harness.read_held_sequences(), [0, 5, 5, 0]);
 }
-
-#[test]
-fn shrink_window_after_an_unusually_slow_write_but_not_on_a_constantly_slow_disk() {
-    let count_held_batches = |writes_ms: [u64; 2]| {
-        let mut harness = Harness::start_with_rate(3, 5_000);
-        for duration_ms in writes_ms {
-            harness.consensus.record_persist_duration(duration_ms);
-        }
-        for sequence in 1..=20 {
-            let batch = build_batch(1, sequence, &build_request(sequence as u32, 30_000));
-            harness.deliver_message(1, Body::Batch(batch));
-        }
-        let first_count = harness.read_held_sequences()[1];
-        harness.advance_time(6_000);
-        [first_count, harness.read_held_sequences()[1]]
-    };
-    let actual = [[5, 5], [400, 500], [5, 245]].map(count_held_batches);
-    assert_eq!(actual, [[12, 12], [12, 12], [6, 12]]);
-}

@@ -2,6 +2,7 @@
 
 mod backlog;
 mod bounds;
+mod capacity;
 mod flow_control;
 mod harness;
 mod laggards;

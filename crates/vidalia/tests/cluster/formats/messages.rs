@@ -118,6 +118,7 @@ fn encode_consensus_messages() -> Samples {
         committed_height: HEIGHT,
         is_voting: true,
         execution_delay_ms: 26,
+        is_saturated: false,
         held_sequences: vec![20],
         sent_ms: 21,
         echoes_ms: vec![Some(22), None],

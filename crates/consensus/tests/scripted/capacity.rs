@@ -1,0 +1,150 @@
+//! The measured capacity of operator 3 of 4, as its backlog shows it. The ordering rate is 100,000
+//! transfers a second, so a backlog starts at 25,000.
+
+use vidalia_consensus::*;
+use vidalia_types::*;
+
+use crate::harness::*;
+
+const TRANSFER_BYTES: usize = 139;
+const FULL_BACKLOG: usize = 25_000 * TRANSFER_BYTES;
+/// Lane 0 sends a batch of this weight in every round.
+const BATCH_BYTES: usize = 1_000 * TRANSFER_BYTES;
+/// A quarter of what the registry processes in a second.
+const MEASURED_BACKLOG: usize = 10 * BATCH_BYTES / 4;
+
+struct LoadedRegistry {
+    harness: Harness,
+    parent: Option<Block>,
+    request: Vec<u8>,
+}
+
+impl LoadedRegistry {
+    /// Returns a registry that has processed 10,000 transfers a second for 2.5 s.
+    fn start() -> Self {
+        let mut registry = Self {
+            harness: Harness::start_fresh(3),
+            parent: None,
+            request: build_request(0, BATCH_BYTES - 4 - build_request(0, 0).len()),
+        };
+        assert_eq!(registry.run_rounds(25, &[0, 1, 2], &[]), FULL_BACKLOG);
+        registry
+    }
+
+    /// Runs rounds in which only `reporters` report, and returns the limit of the backlog.
+    fn run_rounds(&mut self, round_count: usize, reporters: &[u16], saturated: &[u16]) -> usize {
+        let harness = &mut self.harness;
+        for _ in 0..round_count {
+            let index = (self.parent.as_ref()).map_or(1, |parent| parent.round.index + 1);
+            let batch = build_batch(0, index, &self.request);
+            let block = Block {
+                batches: vec![build_reference(&batch)],
+                ..harness.build_block(self.parent.as_ref(), 0, index)
+            };
+            harness.deliver_message(0, Body::Batch(batch));
+            harness.deliver_block(&block, None);
+            for reporter in reporters {
+                let progress = Progress {
+                    held_sequences: vec![index, 0, 0, 0],
+                    is_voting: true,
+                    is_saturated: saturated.contains(reporter),
+                    ..Progress::default()
+                };
+                harness.deliver_message(*reporter, Body::Progress(progress));
+            }
+            harness.advance_time(100);
+            self.parent = Some(block);
+        }
+        harness.consensus.get_backlog_limit()
+    }
+
+    fn is_reporting_saturation(&mut self) -> bool {
+        let mut reports = self.harness.take_sent(|body| match body {
+            Body::Progress(progress) => Some(progress.is_saturated),
+            _ => None,
+        });
+        reports.pop().unwrap()
+    }
+}
+
+#[track_caller]
+fn assert_measured_backlog(actual: usize) {
+    assert!(
+        actual.abs_diff(MEASURED_BACKLOG) <= MEASURED_BACKLOG / 10,
+        "{actual} bytes, expected about {MEASURED_BACKLOG}"
+    );
+}
+
+#[test]
+fn ignore_saturation_that_only_faulty_members_report() {
+    assert_eq!(
+        LoadedRegistry::start().run_rounds(30, &[0, 1, 2], &[2]),
+        FULL_BACKLOG
+    );
+}
+
+#[test]
+fn keep_the_limits_while_members_are_silent_and_none_is_saturated() {
+    assert_eq!(
+        LoadedRegistry::start().run_rounds(30, &[0], &[]),
+        FULL_BACKLOG
+    );
+}
+
+#[test]
+fn admit_the_processed_rate_and_no_less_however_long_a_quorum_reports_saturation() {
+    for (reporters, saturated) in [(&[0, 1, 2][..], &[1, 2][..]), (&[0, 1], &[1])] {
+        let mut registry = LoadedRegistry::start();
+        for round_count in [15, 60] {
+            assert_measured_backlog(registry.run_rounds(round_count, reporters, saturated));
+        }
+        assert_eq!(registry.run_rounds(18, &[0, 1, 2], &[]), FULL_BACKLOG);
+    }
+}
+
+#[test]
+fn shrink_limits_after_an_unusually_slow_write_but_not_on_a_constantly_slow_disk() {
+    for (writes_ms, expected_saturation) in [([5, 5], false), ([400, 500], false), ([5, 245], true)]
+    {
+        let mut registry = LoadedRegistry::start();
+        for duration_ms in writes_ms {
+            (registry.harness.consensus).record_persist_duration(duration_ms);
+        }
+        let actual = registry.run_rounds(2, &[0, 1, 2], &[]);
+        match expected_saturation {
+            true => assert_measured_backlog(actual),
+            false => assert_eq!(actual, FULL_BACKLOG),
+        }
+        assert_eq!(registry.run_rounds(18, &[0, 1, 2], &[]), FULL_BACKLOG);
+    }
+}
+
+#[test]
+fn report_saturation_while_verification_or_execution_is_behind() {
+    for stalled_flags in [(false, false), (true, false), (false, true)] {
+        let mut registry = LoadedRegistry::start();
+        let harness = &mut registry.harness;
+        (harness.is_verifier_stalled, harness.is_execution_stalled) = stalled_flags;
+        registry.run_rounds(8, &[0, 1, 2], &[]);
+        assert_eq!(
+            registry.is_reporting_saturation(),
+            stalled_flags != (false, false)
+        );
+    }
+}
+
+/// A slow leader would otherwise lower the estimate.
+#[test]
+fn report_no_saturation_while_batches_only_wait_for_the_window() {
+    let mut harness = Harness::start_with_rate(3, 4_000);
+    for sequence in 1..=20 {
+        let batch = build_batch(1, sequence, &build_request(sequence as u32, 60_000));
+        harness.deliver_message(1, Body::Batch(batch));
+    }
+    harness.advance_time(1_000);
+    let reports = harness.take_sent(|body| match body {
+        Body::Progress(progress) => Some((progress.held_sequences[1], progress.is_saturated)),
+        _ => None,
+    });
+    assert_eq!(reports.last(), Some(&(5, false)));
+}
