@@ -138,10 +138,15 @@ fn classify_workflow_error(error: &WorkflowError) -> ExitStatus {
         File(error) => classify_file_error(error),
         WrongKey { .. }
         | ForeignKeys { .. }
+        | NotDelegate { .. }
+        | InheritedLocks(_)
+        | RefusedDeal(_)
         | NotWarehouse(_)
         | CancelledNumber(_)
         | RefusedEntry(_) => ExitStatus::Rejected,
-        InvalidEntry(_) | InvalidParts(_) | ExistingFile(_) | BoundKey(_) => ExitStatus::Usage,
+        InvalidEntry(_) | InvalidInput(_) | InvalidParts(_) | ExistingFile(_) | BoundKey(_) => {
+            ExitStatus::Usage
+        }
         IncompleteExport(_) | ForeignReceipt { .. } | ExportExpired { .. } => {
             ExitStatus::Unavailable
         }

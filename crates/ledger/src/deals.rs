@@ -8,12 +8,8 @@ use vidalia_types::{
 };
 
 use crate::{
-    delegates::{Consenting, check_permissions},
-    error::require,
-    extensions::Rejection,
-    operation_lists::ListContext,
-    system_table::DealRole,
-    tables::Tables,
+    delegates::Consenting, error::require, extensions::Rejection, operation_lists::ListContext,
+    system_table::DealRole, tables::Tables,
 };
 
 /// A leg of a deal, with what its authorization and its result need.
@@ -93,22 +89,28 @@ impl Tables {
         let step_index = find_first_step(deal, signer).ok_or((0, Outcome::InvalidOperation))?;
         let is_permitted = self.find_delegate(signer, key).is_none_or(|state| {
             let mut legs = deal.legs.iter().filter(|leg| leg.account == signer);
-            legs.any(|leg| check_permissions(&state.delegate, &leg.operations).is_ok())
+            legs.any(|leg| {
+                state
+                    .delegate
+                    .find_forbidden_operation(&leg.operations)
+                    .is_none()
+            })
         });
         require(is_permitted, (step_index, Outcome::WrongKey))?;
-        // A lock from before a reset of block time can start later.
-        let has_locks = !self.get_locks(id).is_empty();
         require(
-            deal.valid_from_ms <= now_ms.saturating_add(MAX_DEAL_INTERVAL_MS) || has_locks,
+            deal.valid_from_ms <= now_ms.saturating_add(MAX_DEAL_INTERVAL_MS),
             (0, Outcome::InvalidOperation),
         )?;
         require(now_ms < deal.deadline_ms, (0, Outcome::VersionConflict))?;
         self.check_unclosed(id, deal)?;
         // Without a record, an outdated deal may have committed.
         let is_outdated = self.is_outdated(deal);
-        require(!is_outdated || has_locks, (0, Outcome::VersionConflict))?;
         require(
-            !self.has_lock(id, signer) || is_outdated || self.is_excluded(deal),
+            !is_outdated || !self.get_locks(id).is_empty(),
+            (0, Outcome::VersionConflict),
+        )?;
+        require(
+            !self.has_lock(id, signer) || is_outdated,
             (step_index, Outcome::Pledged),
         )?;
         self.end_deal(id);

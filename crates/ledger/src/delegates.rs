@@ -1,8 +1,8 @@
 //! What delegates may sign, and which operations need the consent of their recipient.
 
 use vidalia_types::{
-    Account, AccountId, Authorization, Consent, Deal, Delegate, DelegateState, MAX_APPROVALS,
-    MAX_DELEGATES, Mass, Operation, Outcome, Permission, PublicKey,
+    Account, AccountId, Consent, Deal, Delegate, DelegateState, MAX_APPROVALS, MAX_DELEGATES, Mass,
+    Operation, Outcome, PublicKey,
 };
 
 use crate::{error::require, extensions::Rejection, tables::Tables};
@@ -14,27 +14,6 @@ pub(crate) enum Consenting<'a> {
     Parties(&'a Deal),
     /// The first lock of the deal has checked them.
     Everyone,
-}
-
-/// Checks that `delegate` may sign all of `operations`, whatever their quantity.
-pub(crate) fn check_permissions(
-    delegate: &Delegate,
-    operations: &[Operation],
-) -> Result<(), Rejection> {
-    let mut is_confirmation = true;
-    for (index, operation) in operations.iter().enumerate() {
-        let is_permitted = match operation.get_authorization() {
-            Authorization::None => continue,
-            Authorization::Permission(permission) => delegate.operations.contains(&permission),
-            Authorization::Owner => false,
-        };
-        require(is_permitted, (index, Outcome::WrongKey))?;
-        is_confirmation = false;
-    }
-    require(
-        !is_confirmation || delegate.operations.contains(&Permission::Confirm),
-        (0, Outcome::WrongKey),
-    )
 }
 
 impl Tables {
@@ -86,7 +65,9 @@ impl Tables {
         state: &DelegateState,
         operations: &[Operation],
     ) -> Result<DelegateState, Rejection> {
-        check_permissions(&state.delegate, operations)?;
+        if let Some(index) = state.delegate.find_forbidden_operation(operations) {
+            return Err((index, Outcome::WrongKey));
+        }
         let mut masses = Vec::new();
         let is_limited = state.delegate.max_daily_grams.is_some();
         for (index, operation) in operations.iter().enumerate().filter(|_| is_limited) {
@@ -152,32 +133,22 @@ impl Tables {
         operation: &Operation,
         consenting: Consenting,
     ) -> Result<(), Outcome> {
-        let check = |recipient: AccountId, is_required: fn(Consent) -> bool| {
-            let authority = self.extensions.table.find_authority(recipient);
-            let is_accepted = authority.is_none_or(|authority| !is_required(authority.consent))
-                || recipient == signer
-                || match consenting {
-                    Consenting::Nobody => false,
-                    Consenting::Parties(deal) => deal.has_party(recipient),
-                    Consenting::Everyone => true,
-                };
-            require(is_accepted, Outcome::UnknownAccount)
+        let is_accepted = |pair: Option<(AccountId, Consent)>| {
+            pair.is_none_or(|(recipient, kind)| {
+                let authority = self.extensions.table.find_authority(recipient);
+                authority.is_none_or(|authority| !authority.consent.overlaps(kind))
+                    || recipient == signer
+                    || match consenting {
+                        Consenting::Nobody => false,
+                        Consenting::Parties(deal) => deal.has_party(recipient),
+                        Consenting::Everyone => true,
+                    }
+            })
         };
-        match operation {
-            Operation::Transfer { to, .. } => check(*to, |consent| consent.transfers),
-            Operation::Pledge { to, .. } => check(*to, |consent| consent.pledges),
-            Operation::Issue(issuance) => {
-                check(issuance.holder, |consent| consent.issues)?;
-                (issuance.pledgee).map_or(Ok(()), |id| check(id, |consent| consent.pledges))
-            }
-            Operation::Release { .. }
-            | Operation::Enforce { .. }
-            | Operation::Split { .. }
-            | Operation::Cancel { .. }
-            | Operation::OpenAccount { .. }
-            | Operation::RotateKey { .. }
-            | Operation::Governance(_)
-            | Operation::After(_) => Ok(()),
-        }
+        let [first, second] = operation.list_recipients();
+        require(
+            is_accepted(first) && is_accepted(second),
+            Outcome::UnknownAccount,
+        )
     }
 }

@@ -3,16 +3,14 @@
 use std::collections::BTreeSet;
 
 use vidalia_types::{
-    AccountId, Cause, Deal, DealId, DealLock, DealRecord, DealState, LEDGER_ACCOUNT, Operation,
-    Outcome, PublicKey, SignerRole, VersionedReceipt,
+    AccountId, Cause, Deal, DealId, DealLock, DealRecord, DealState, LEDGER_ACCOUNT,
+    LOCK_VERSION_COUNT, Operation, Outcome, PublicKey, SignerRole, VersionedReceipt,
 };
 
 use crate::{extensions::Rejection, tables::Tables};
 
 /// A block ends no further deal after this many expired records and released receipts.
 const MAX_EXPIRY_STEPS: usize = 4_096;
-/// The pledge to `LEDGER_ACCOUNT` and its release each use one version.
-const LOCK_VERSION_COUNT: u32 = 2;
 
 impl Tables {
     /// Secures each receipt that a leg of `account` is the first to name, and records the lock.
@@ -77,12 +75,18 @@ impl Tables {
     }
 
     pub(crate) fn get_locks(&self, id: DealId) -> &[DealLock] {
-        match self.extensions.table.find_deal(id) {
-            Some(DealRecord {
-                state: DealState::Locked(locks),
-                ..
-            }) => locks,
-            _ => &[],
+        (self.extensions.table.find_deal(id)).map_or(&[], DealRecord::get_locks)
+    }
+
+    /// Moves the deadline of every lock to the block in execution, whose restart voids their deals.
+    /// No proof then shows a void deal as locked.
+    pub(crate) fn expire_all_locks(&mut self) {
+        let (table, deadline_ms) = (&mut self.extensions.table, self.extensions.timestamp_ms);
+        for record in table.list_locked_deals() {
+            table.store_deal(DealRecord {
+                deadline_ms,
+                ..record
+            });
         }
     }
 

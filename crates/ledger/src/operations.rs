@@ -118,19 +118,11 @@ impl Tables {
         role: SignerRole,
     ) -> Result<Receipt, Outcome> {
         let receipt = self.get_active_receipt(target.id)?;
-        match role {
-            SignerRole::Pledgee => {
-                require(receipt.pledgee == Some(signer), Outcome::NotPledgee)?;
-                require(
-                    !self.extensions.table.is_locked(receipt.id),
-                    Outcome::Pledged,
-                )?;
-            }
-            SignerRole::Holder | SignerRole::HoldingWarehouse => {
-                require(receipt.holder == signer, Outcome::NotHolder)?;
-                require(receipt.pledgee.is_none(), Outcome::Pledged)?;
-            }
-        }
+        role.check_signer(&receipt, signer)?;
+        require(
+            role.is_holder() || !self.extensions.table.is_locked(receipt.id),
+            Outcome::Pledged,
+        )?;
         if role == SignerRole::HoldingWarehouse {
             let warehouse = self.sites.get_site(receipt.site)?.warehouse;
             require(warehouse == signer, Outcome::NotWarehouse)?;

@@ -28,6 +28,9 @@ impl Tables {
         self.rules = *governance.get_rules();
         let is_active = has_counts && self.rules.has_version(ProtocolVersion::V4);
         (self.extensions).begin_block(is_active, block, governance.get_exclusions());
+        if block.find_exclusion().is_some() {
+            self.expire_all_locks();
+        }
         self.end_expired_deals();
     }
 

@@ -228,6 +228,11 @@ impl SystemTable {
         self.records.get(&SystemKey::Deal(id))?.as_deal()
     }
 
+    pub(crate) fn list_locked_deals(&self) -> Vec<DealRecord> {
+        let deals = self.records.values().filter_map(|record| record.as_deal());
+        Vec::from_iter(deals.filter(|deal| !deal.get_locks().is_empty()).cloned())
+    }
+
     /// Returns the deal with the earliest deadline, if that is at most `now_ms`.
     pub(crate) fn find_expired_deal(&self, now_ms: u64) -> Option<DealId> {
         let (deadline_ms, id) = *self.indexes.deadlines.first()?;

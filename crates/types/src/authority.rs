@@ -154,6 +154,30 @@ pub struct Consent {
     pub issues: bool,
 }
 
+impl Consent {
+    pub const TRANSFERS: Self = Self {
+        transfers: true,
+        pledges: false,
+        issues: false,
+    };
+    pub const PLEDGES: Self = Self {
+        transfers: false,
+        pledges: true,
+        issues: false,
+    };
+    pub const ISSUES: Self = Self {
+        transfers: false,
+        pledges: false,
+        issues: true,
+    };
+
+    pub fn overlaps(self, other: Self) -> bool {
+        (self.transfers && other.transfers)
+            || (self.pledges && other.pledges)
+            || (self.issues && other.issues)
+    }
+}
+
 /// The recovery key of an account whose leaf shows `INHERITED_LOCKS_KEY`.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,

@@ -19,6 +19,8 @@ pub const INNER_EXPIRY_MS: u64 = 253_370_764_800_000;
 pub const MAX_DEAL_LIFETIME_MS: u64 = 7 * 24 * 3_600_000;
 /// Longest validity interval. The margin lets a draft start before its author's clock.
 pub const MAX_DEAL_INTERVAL_MS: u64 = MAX_DEAL_LIFETIME_MS + MAX_EXPIRY_MS;
+/// A holder's lock uses two versions of each receipt: for the pledge and for its release.
+pub const LOCK_VERSION_COUNT: u32 = 2;
 /// Most signatures on one leg, and so most approvals that a delegate can need.
 pub const MAX_APPROVALS: usize = 4;
 

@@ -87,7 +87,46 @@ pub enum Authorization {
     Owner,
 }
 
+impl Delegate {
+    /// Returns the index of the first of `operations` that this delegate may not sign, whatever its
+    /// quantity. That of a confirmation is 0.
+    pub fn find_forbidden_operation(&self, operations: &[Operation]) -> Option<usize> {
+        let mut is_confirmation = true;
+        for (index, operation) in operations.iter().enumerate() {
+            match operation.get_authorization() {
+                Authorization::None => {}
+                Authorization::Permission(needed) if self.operations.contains(&needed) => {
+                    is_confirmation = false
+                }
+                Authorization::Permission(_) | Authorization::Owner => return Some(index),
+            }
+        }
+        (is_confirmation && !self.operations.contains(&Permission::Confirm)).then_some(0)
+    }
+}
+
 impl Operation {
+    /// Returns each account that gains a right, with the consent that it can require for that.
+    #[inline(always)]
+    pub fn list_recipients(&self) -> [Option<(AccountId, Consent)>; 2] {
+        match self {
+            Self::Transfer { to, .. } => [Some((*to, Consent::TRANSFERS)), None],
+            Self::Pledge { to, .. } => [Some((*to, Consent::PLEDGES)), None],
+            Self::Issue(issuance) => [
+                Some((issuance.holder, Consent::ISSUES)),
+                issuance.pledgee.map(|id| (id, Consent::PLEDGES)),
+            ],
+            Self::Release { .. }
+            | Self::Enforce { .. }
+            | Self::Split { .. }
+            | Self::Cancel { .. }
+            | Self::OpenAccount { .. }
+            | Self::RotateKey { .. }
+            | Self::Governance(_)
+            | Self::After(_) => [None; 2],
+        }
+    }
+
     pub fn get_authorization(&self) -> Authorization {
         Authorization::Permission(match self {
             Self::Transfer { .. } => Permission::Transfer,

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, ByteString, CommodityId, ProtocolVersion, PublicKey, Receipt, ReceiptId,
+    AccountId, ByteString, CommodityId, Outcome, ProtocolVersion, PublicKey, Receipt, ReceiptId,
     ReceiptStatus, RequestId, SiteId, Unit,
 };
 
@@ -256,6 +256,17 @@ impl ChangeKind {
 }
 
 impl SignerRole {
+    /// Checks that `signer` is the pledgee of `receipt`, or its holder while it has none.
+    #[inline(always)]
+    pub fn check_signer(self, receipt: &Receipt, signer: AccountId) -> Result<(), Outcome> {
+        match self.is_holder() {
+            false if receipt.pledgee != Some(signer) => Err(Outcome::NotPledgee),
+            true if receipt.holder != signer => Err(Outcome::NotHolder),
+            true if receipt.pledgee.is_some() => Err(Outcome::Pledged),
+            _ => Ok(()),
+        }
+    }
+
     #[inline]
     pub fn is_holder(self) -> bool {
         match self {

@@ -70,6 +70,15 @@ pub struct DealRecord {
     pub state: DealState,
 }
 
+impl DealRecord {
+    pub fn get_locks(&self) -> &[DealLock] {
+        match &self.state {
+            DealState::Locked(locks) => locks,
+            DealState::Withdrawn(_) | DealState::Committed(_) => &[],
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 #[serde(rename_all = "snake_case")]

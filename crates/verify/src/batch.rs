@@ -53,6 +53,16 @@ impl Holding<'_> {
     /// Checks that the receipt is active, pledged to `pledgee`, and at a site that is not suspended.
     pub fn check_collateral(&self, pledgee: AccountId) -> Result<(), VerifyError> {
         check_receipt_accounts(self.receipt, None, Some(pledgee))?;
+        self.check_site()
+    }
+
+    /// Checks that `holder` can sell the receipt, and that its site is not suspended.
+    pub fn check_unencumbered(&self, holder: AccountId) -> Result<(), VerifyError> {
+        crate::check_unencumbered(self.receipt, holder)?;
+        self.check_site()
+    }
+
+    fn check_site(&self) -> Result<(), VerifyError> {
         (self.site.limits.is_active)
             .then_some(())
             .ok_or(VerifyError::SiteInactive(self.site.id))

@@ -49,6 +49,8 @@ pub enum VerifyError {
         expected: AccountId,
         actual: Option<AccountId>,
     },
+    #[error("expected no pledgee, got {actual}")]
+    Encumbered { actual: AccountId },
     #[error("expected the signing key {expected}, got {actual}")]
     WrongKey {
         expected: PublicKey,
@@ -147,6 +149,7 @@ impl VerifyError {
             Self::WrongRequest { .. } => "wrong_request",
             Self::WrongHolder { .. } => "wrong_holder",
             Self::WrongPledgee { .. } => "wrong_pledgee",
+            Self::Encumbered { .. } => "encumbered",
             Self::WrongKey { .. } => "wrong_key",
             Self::WrongRecoveryKey { .. } => "wrong_recovery_key",
             Self::RetiredReceipt { .. } => "retired_receipt",

@@ -125,3 +125,10 @@ pub fn check_receipt_accounts(
     }
     Ok(())
 }
+
+/// Checks that `holder` can sell the authentic `receipt`: it is active, and neither pledged nor
+/// locked. Only a proof with the site shows whether that is suspended.
+pub fn check_unencumbered(receipt: &Receipt, holder: AccountId) -> Result<(), VerifyError> {
+    check_receipt_accounts(receipt, Some(holder), None)?;
+    (receipt.pledgee).map_or(Ok(()), |actual| Err(VerifyError::Encumbered { actual }))
+}

@@ -5,7 +5,7 @@ use std::path::Path;
 use serde::Serialize;
 use vidalia_client::{Client, ProofTarget};
 use vidalia_crypto::SigningKey;
-use vidalia_types::{AccountId, Operation, PublicKey};
+use vidalia_types::{AccountId, INHERITED_LOCKS_KEY, Operation, PublicKey};
 use vidalia_verify::check_account_keys;
 
 use crate::{
@@ -71,6 +71,9 @@ pub async fn bind_key(
         OtherKey::Signing(signing_key) => (signing_key, Some(key.get_public_key())),
     };
     let proof = (client.fetch_account_proof(account, ProofTarget::get_current())).await?;
+    if proof.leaf.recovery_key == Some(INHERITED_LOCKS_KEY) {
+        return Err(WorkflowError::InheritedLocks(account));
+    }
     check_account_keys(&proof.leaf, signing_key, recovery_key)
         .map_err(|cause| WorkflowError::ForeignKeys { account, cause })?;
     save_key(path, Some(account), &key)?;
@@ -90,11 +93,20 @@ pub async fn plan_key_replacement(
         return Err(WorkflowError::BoundKey(other));
     }
     let proof = (client.fetch_account_proof(account, ProofTarget::get_current())).await?;
+    let mut current_recovery_key = proof.leaf.recovery_key;
+    if current_recovery_key == Some(INHERITED_LOCKS_KEY) {
+        let target = ProofTarget::Period(proof.checkpoint.period);
+        let locks = client
+            .fetch_authority(account, target)
+            .await?
+            .inherited_locks;
+        current_recovery_key = locks.and_then(|locks| locks.recovery_key);
+    }
     save_key(new_key_path, Some(account), &new_key)?;
     Ok(Operation::RotateKey {
         key: new_key.get_public_key(),
         recovery_key: match recovery_key_change {
-            RecoveryKeyChange::Keep => proof.leaf.recovery_key,
+            RecoveryKeyChange::Keep => current_recovery_key,
             RecoveryKeyChange::Replace(key) => Some(key),
             RecoveryKeyChange::Remove => None,
         },

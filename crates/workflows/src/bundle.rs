@@ -6,8 +6,9 @@ use tokio::time::Instant;
 use vidalia_book::{Amount, get_issue_unit, parse_terms};
 use vidalia_client::{Client, ProofTarget};
 use vidalia_types::{
-    AccountId, AccountIdError, Operation, QuantityError, Receipt, ReceiptId, SignerRole, Terms,
-    Unit, VersionedReceipt, format_quantity, limits::MAX_SPLIT_PARTS, queries::ChangeKind,
+    AccountId, AccountIdError, Extension, MAX_REFERENCE_BYTES, Operation, QuantityError, Receipt,
+    ReceiptId, SignerRole, Terms, Unit, VersionedReceipt, format_quantity, limits::MAX_SPLIT_PARTS,
+    queries::ChangeKind,
 };
 
 use crate::WorkflowError::{self, InvalidParts};
@@ -87,7 +88,7 @@ impl FromStr for Step {
 }
 
 impl Action {
-    fn get_kind(&self) -> ChangeKind {
+    pub(crate) fn get_kind(&self) -> ChangeKind {
         match self {
             Self::Transfer(_) => ChangeKind::Transfer,
             Self::Pledge(_) => ChangeKind::Pledge,
@@ -98,7 +99,11 @@ impl Action {
         }
     }
 
-    fn build_operation(&self, record: &Receipt, terms: &Terms) -> Result<Operation, WorkflowError> {
+    pub(crate) fn build_operation(
+        &self,
+        record: &Receipt,
+        terms: &Terms,
+    ) -> Result<Operation, WorkflowError> {
         let receipt = VersionedReceipt {
             id: record.id,
             version: record.version,
@@ -157,6 +162,16 @@ fn compute_parts(
         )));
     }
     Ok(quantities)
+}
+
+/// Returns the operation that names the loan `text` for the pledges after it.
+pub fn build_reference(text: &str) -> Result<Operation, WorkflowError> {
+    match text.len() {
+        1..=MAX_REFERENCE_BYTES => Ok(Extension::Reference(text.to_owned()).to_operation()),
+        length => Err(WorkflowError::InvalidInput(format!(
+            "expected a reference of 1 to {MAX_REFERENCE_BYTES} bytes, got {length}"
+        ))),
+    }
 }
 
 /// Returns the operations of `steps`. A step that ends a pledge and names no version ends only one

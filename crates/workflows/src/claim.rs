@@ -18,6 +18,8 @@ pub struct Claim {
     pub site: Option<SiteId>,
     pub holder: Option<AccountId>,
     pub pledgee: Option<AccountId>,
+    /// Requires `holder`, and that it can sell.
+    pub is_unencumbered: bool,
     /// The Unix time at which the receipt of a title proof is checked.
     pub at_ms: Option<u64>,
     /// Replaces the requirement of a current checkpoint.
@@ -100,9 +102,25 @@ impl DocumentKind {
     /// Lists the options that the check of this kind uses.
     fn list_options(self) -> &'static [&'static str] {
         match self {
-            Self::Title => &["receipt", "holder", "pledgee", "period", "at"],
-            Self::Receipt | Self::Batch => &["receipt", "holder", "pledgee", "period"],
-            Self::Block => &["receipt", "holder", "pledgee", "nonce", "height"],
+            Self::Title => &[
+                "receipt",
+                "holder",
+                "pledgee",
+                "unencumbered",
+                "period",
+                "at",
+            ],
+            Self::Receipt | Self::Batch => {
+                &["receipt", "holder", "pledgee", "unencumbered", "period"]
+            }
+            Self::Block => &[
+                "receipt",
+                "holder",
+                "pledgee",
+                "unencumbered",
+                "nonce",
+                "height",
+            ],
             Self::Portfolio | Self::Account => &["account", "period"],
             Self::Request | Self::Acknowledgment => &["request"],
             Self::Site => &["site", "period"],
@@ -114,6 +132,12 @@ impl DocumentKind {
 impl Claim {
     /// Refuses an option that the check of `kind` would ignore.
     pub(crate) fn check_options(&self, kind: DocumentKind) -> Result<(), ClaimError> {
+        if self.is_unencumbered && self.holder.is_none() {
+            return Err(ClaimError::MissingOption {
+                kind,
+                option: "holder",
+            });
+        }
         let options = [
             ("receipt", self.receipt.is_some()),
             ("request", self.request.is_some()),
@@ -121,6 +145,7 @@ impl Claim {
             ("site", self.site.is_some()),
             ("holder", self.holder.is_some()),
             ("pledgee", self.pledgee.is_some()),
+            ("unencumbered", self.is_unencumbered),
             ("at", self.at_ms.is_some()),
             ("period", self.period.is_some()),
             ("nonce", self.nonce.is_some()),
@@ -140,6 +165,11 @@ impl Claim {
             (None, Some(height)) => Ok(BlockFreshness::Height(height)),
             _ => Err(ClaimError::BlockFreshness),
         }
+    }
+
+    /// Returns the holder that must be able to sell.
+    pub(crate) fn get_seller(&self) -> Option<AccountId> {
+        self.holder.filter(|_| self.is_unencumbered)
     }
 
     pub(crate) fn get_freshness(&self, now_ms: u64) -> Freshness {

@@ -51,7 +51,7 @@ impl Context<'_> {
             .await
     }
 
-    /// Returns a proof that `key` is the key of `account`.
+    /// Returns a proof of `account`, if `key` is its key or that of a delegate.
     pub(crate) async fn prove_signer(
         &self,
         target: ProofTarget,
@@ -61,7 +61,9 @@ impl Context<'_> {
             .fetch_account_proof(self.account, target)
             .await?;
         let (expected, actual) = (proof.leaf.key, self.key.get_public_key());
-        if expected != actual {
+        let target = ProofTarget::Period(proof.checkpoint.period);
+        let fetch_authority = || self.client.fetch_authority(self.account, target);
+        if expected != actual && fetch_authority().await?.find_delegate(&actual).is_none() {
             return Err(WorkflowError::WrongKey {
                 account: self.account,
                 expected,

@@ -22,6 +22,8 @@ use crate::{
 const SITE_WARNING: &str = "NOT A COLLATERAL CHECK: this proof does not show whether the site is \
     suspended; use `vidalia collateral`";
 
+const SALE_WARNING: &str = "this proof does not show whether the site is suspended; a proof of `vidalia prove --block` does";
+
 /// `content` as of a checkpoint.
 #[derive(Debug, Serialize)]
 pub struct CheckpointReport<T> {
@@ -98,6 +100,9 @@ pub struct TitleReport<'a> {
     #[serde(flatten)]
     pub record: ReceiptReport<'a>,
     pub changes: &'a [Change],
+    /// The key of each request of `changes` that was signed: that of its account or of a delegate.
+    pub request_keys:
+        std::collections::BTreeMap<vidalia_types::RequestId, vidalia_types::PublicKey>,
     pub origin: TitleOrigin,
     pub period: Period,
     /// Set if `record` is that of the checkpoint.
@@ -114,6 +119,10 @@ impl<'a> TitleReport<'a> {
         Self {
             record: ReceiptReport::new(&current.receipt, &current.terms),
             changes: &title.changes,
+            request_keys: (title.proof.requests.iter())
+                .map(|entry| (entry.request.result.request_id, entry.request.key))
+                .filter(|(_, key)| *key != vidalia_types::DERIVED_KEY)
+                .collect(),
             origin: match title.proof.test_genesis {
                 None => TitleOrigin::Issue,
                 Some(_) => TitleOrigin::Genesis,
@@ -266,13 +275,15 @@ pub struct DocumentReport<'a> {
 impl<'a> DocumentReport<'a> {
     pub fn new(document: &'a VerifiedDocument, claim: &Claim) -> io::Result<Self> {
         let kind = document.get_kind();
-        let collateral_verified =
-            (claim.pledgee).map(|_| matches!(kind, DocumentKind::Batch | DocumentKind::Block));
+        let has_site = matches!(kind, DocumentKind::Batch | DocumentKind::Block);
+        let collateral_verified = claim.pledgee.map(|_| has_site);
+        let warning =
+            (claim.pledgee.map(|_| SITE_WARNING)).or(claim.is_unencumbered.then_some(SALE_WARNING));
         Ok(Self {
             kind,
             content: DocumentContent::new(document, claim)?,
             collateral_verified,
-            warning: (collateral_verified == Some(false)).then_some(SITE_WARNING),
+            warning: warning.filter(|_| !has_site),
         })
     }
 }

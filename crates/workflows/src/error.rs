@@ -46,6 +46,17 @@ pub enum WorkflowError {
         expected: PublicKey,
         actual: PublicKey,
     },
+    #[error("key {key} is not a delegate of account {account}")]
+    NotDelegate { account: AccountId, key: PublicKey },
+    #[error(
+        "account {0} has locked deals from before its last change of keys, which can still commit; bind the key after their deadlines"
+    )]
+    InheritedLocks(AccountId),
+    /// Arguments that no state of the registry makes valid.
+    #[error("{0}")]
+    InvalidInput(String),
+    #[error("not signed: {0}")]
+    RefusedDeal(String),
     #[error("account {0} is not the warehouse of a site")]
     NotWarehouse(AccountId),
     #[error(

@@ -11,6 +11,8 @@ pub mod bundle;
 mod cancellations;
 pub mod claim;
 mod context;
+pub mod deals;
+pub mod delegates;
 pub mod document_reports;
 mod error;
 pub mod export;

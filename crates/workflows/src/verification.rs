@@ -12,7 +12,8 @@ use vidalia_types::{
 use vidalia_verify::{
     BatchProof, BlockProof, Expectation, Freshness, Holding, MAX_DOCUMENT_BYTES,
     MAX_LARGE_DOCUMENT_BYTES, RequestProof, Title, Verifier, VerifyError, check_receipt_accounts,
-    parse_document, parse_large_document, verify_account_proof, verify_site_proof,
+    check_unencumbered, parse_document, parse_large_document, verify_account_proof,
+    verify_site_proof,
 };
 
 use crate::{
@@ -125,6 +126,7 @@ impl DocumentCheck<'_> {
             DocumentKind::Receipt => {
                 let (expectation, proof) = (self.build_expectation(kind)?, parse_document(bytes)?);
                 verifier.verify_receipt_proof(&proof, &expectation)?;
+                self.check_seller(&proof.receipt)?;
                 VerifiedDocument::Receipt(proof.into())
             }
             DocumentKind::Title => self.verify_title(bytes)?,
@@ -171,14 +173,20 @@ impl DocumentCheck<'_> {
         Ok(VerifiedDocument::Portfolio(portfolio.into()))
     }
 
+    fn check_seller(&self, receipt: &Receipt) -> Result<(), VerifyError> {
+        (self.claim.get_seller()).map_or(Ok(()), |holder| check_unencumbered(receipt, holder))
+    }
+
     fn verify_title(&self, bytes: &[u8]) -> Result {
         let expectation = self.build_expectation(DocumentKind::Title)?;
         let proof = parse_large_document(bytes)?;
         let Some(time_ms) = self.claim.at_ms else {
             let title = self.verifier.verify_title_proof(proof, &expectation)?;
+            self.check_seller(&title.proof.current.receipt)?;
             return Ok(VerifiedDocument::Title(title.into()));
         };
         let (title, receipt) = (self.verifier).verify_title_at(proof, &expectation, time_ms)?;
+        self.check_seller(&receipt)?;
         Ok(VerifiedDocument::PastReceipt {
             title: title.into(),
             receipt,
@@ -203,6 +211,7 @@ impl DocumentCheck<'_> {
             if claim.receipt.is_none_or(|id| id == holding.receipt.id) {
                 check_receipt_accounts(holding.receipt, claim.holder, None)?;
                 (claim.pledgee).map_or(Ok(()), |pledgee| holding.check_collateral(pledgee))?;
+                (claim.get_seller()).map_or(Ok(()), |holder| holding.check_unencumbered(holder))?;
             }
         }
         Ok(())

@@ -197,6 +197,7 @@ fn void_deals_that_may_have_ended_in_lost_blocks() {
     let mut later = harness.draft_opening();
     later.valid_from_ms += 2_000;
     harness.declare_restart(period..Period(period.0 + 10));
+    assert_eq!(harness.get_parties(1), (1, None));
     harness.now_ms += 100_000;
     for deal in [&sale, &opening, &later] {
         assert_eq!(
@@ -204,8 +205,6 @@ fn void_deals_that_may_have_ended_in_lost_blocks() {
             (0, VersionConflict)
         );
     }
-    assert_eq!(harness.withdraw_deal(&sale, 1), (0, Committed));
-    assert_eq!(harness.get_parties(1), (1, None));
     let deal = harness.draft_opening();
     assert_eq!(
         harness.submit_deal(&harness.sign_deal(&deal, &[0])),

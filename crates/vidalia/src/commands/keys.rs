@@ -101,7 +101,7 @@ pub fn show_key(arguments: &ShowArguments, output: Output) -> CommandResult {
     Ok(print_key(&read_key_report(&arguments.key)?, output))
 }
 
-fn print_key(report: &KeyReport, output: Output) -> ExitStatus {
+pub fn print_key(report: &KeyReport, output: Output) -> ExitStatus {
     let account = report.checksummed_account.as_deref().unwrap_or("none yet");
     output.print_result(
         &json!(report),
@@ -111,7 +111,7 @@ fn print_key(report: &KeyReport, output: Output) -> ExitStatus {
 }
 
 /// Returns the public key that `argument` is in hex, or else that of the key file at that path.
-fn read_public_key(argument: &Path) -> anyhow::Result<PublicKey> {
+pub fn read_public_key(argument: &Path) -> anyhow::Result<PublicKey> {
     match argument.to_str().and_then(|text| text.parse().ok()) {
         Some(public_key) => Ok(public_key),
         None => Ok(load_key(argument)?.1.get_public_key()),

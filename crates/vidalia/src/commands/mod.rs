@@ -4,6 +4,7 @@ mod bulk_session;
 mod bundle;
 mod capacity;
 mod clerk;
+mod deals;
 mod demo;
 mod devnet;
 mod doctor;
@@ -31,6 +32,7 @@ use vidalia_cli::{failure::report_failure, output::Output};
 
 use self::{
     clerk::{accounts, export, import, totals},
+    deals::{deal, delegate},
     documents::{prove, verify},
     runtime::block_on,
     trader::{history, holdings, transfer_file},
@@ -67,6 +69,14 @@ enum Command {
     Split(bundle::SplitArguments),
     /// Apply several operations of one account, all or nothing
     Bundle(bundle::BundleArguments),
+    /// Draft, review, sign and submit operations of several accounts, which commit together
+    #[command(subcommand)]
+    Deal(deal::DealCommand),
+    /// Let further keys sign for an account, within limits
+    #[command(subcommand)]
+    Delegate(delegate::DelegateCommand),
+    /// Accept transfers, pledges or issues only in deals that you sign
+    Consent(delegate::ConsentArguments),
     /// Transfer the receipts that a CSV file lists
     TransferFile(transfer_file::TransferFileArguments),
     /// List the receipts that an account holds or has in pledge
@@ -147,6 +157,9 @@ impl Arguments {
             Command::Enforce(arguments) => block_on(writes::enforce_pledge(arguments, output)),
             Command::Split(arguments) => block_on(bundle::split_receipt(arguments, output)),
             Command::Bundle(arguments) => block_on(bundle::submit_bundle(arguments, output)),
+            Command::Deal(command) => block_on(deal::run_deal(command, output)),
+            Command::Delegate(command) => block_on(delegate::run_delegate(command, output)),
+            Command::Consent(arguments) => block_on(delegate::set_consent(arguments, output)),
             Command::TransferFile(arguments) => {
                 block_on(transfer_file::transfer_receipts(arguments, output))
             }

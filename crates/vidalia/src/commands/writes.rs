@@ -246,6 +246,9 @@ fn print_write_report(
         text.extend(
             (number > 1).then(|| format!("\noperation {number} was rejected, so none applied")),
         );
+        if result.outcome == Outcome::UnknownAccount {
+            text += "\nthe account does not exist, or accepts this only in a deal that it signs";
+        }
     } else if !new_quantities.is_empty() {
         text.extend(
             (report.receipts.iter().zip(new_quantities))

@@ -12,6 +12,8 @@ mod block_proofs;
 mod bulk_writes;
 mod checkpoint_stream;
 mod consortium;
+mod deals;
+mod delegates;
 mod device;
 mod devnet;
 mod directories;

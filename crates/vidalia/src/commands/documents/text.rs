@@ -8,7 +8,7 @@ use serde_json::json;
 use vidalia_book::parse_terms;
 use vidalia_cli::output::{Output, get_variant_name};
 use vidalia_client::get_unix_ms;
-use vidalia_types::{AccountId, Outcome, Period, format_quantity, queries::Change};
+use vidalia_types::{AccountId, LEDGER_ACCOUNT, Outcome, Period, format_quantity, queries::Change};
 use vidalia_workflows::{
     document_reports::{
         AccountReport, BlockReport, CheckpointReport, DocumentContent, DocumentReport,
@@ -47,11 +47,11 @@ pub fn format_time(timestamp_ms: u64) -> String {
 }
 
 pub fn describe_change(change: &Change) -> String {
-    let mut line = format!(
-        "{}  {:<12}",
-        format_time(change.timestamp_ms),
-        get_variant_name(&change.kind)
+    let name = (change.cause).map_or_else(
+        || get_variant_name(&change.kind),
+        |cause| get_variant_name(&cause),
     );
+    let mut line = format!("{}  {name:<12}", format_time(change.timestamp_ms));
     line.extend(change.receipt.map(|id| format!(" receipt {id}")));
     for (role, account) in [
         ("by", Some(change.signer)),
@@ -59,11 +59,18 @@ pub fn describe_change(change: &Change) -> String {
         ("pledgee", change.pledgee),
         ("account", change.account),
     ] {
+        let account = account.filter(|account| *account != LEDGER_ACCOUNT);
         line.extend(account.map(|account| format!(" {role} {}", account.to_checksummed())));
     }
     if let [first, .., last] = change.parts[..] {
         line += &format!(" into receipts {first} to {last}");
     }
+    line.extend((change.reference.as_ref()).map(|text| format!(" for loan {text:?}")));
+    line.extend(
+        change
+            .deal
+            .map(|id| format!(" in deal {:.16}", id.to_string())),
+    );
     line
 }
 
@@ -85,7 +92,11 @@ impl<T: Describe> Describe for CheckpointReport<T> {
 impl Describe for ReceiptReport<'_> {
     fn describe(&self) -> String {
         let receipt = self.receipt;
-        let pledgee = (receipt.pledgee).map_or("none".to_owned(), |id| format!("account {id}"));
+        let pledgee = match receipt.pledgee {
+            None => "none".to_owned(),
+            Some(LEDGER_ACCOUNT) => "the ledger: the holder has locked it for a deal".to_owned(),
+            Some(id) => format!("account {id}"),
+        };
         format!(
             "receipt   {} ({}, version {})\nholder    account {}\npledgee   {pledgee}\n\
              quantity  {} of {} at site {}",
@@ -104,7 +115,11 @@ impl Describe for TitleReport<'_> {
     fn describe(&self) -> String {
         let (origin, record) = (get_variant_name(&self.origin), self.record.describe());
         let mut text = format!("all changes, proved from {origin} on:\n");
-        text.extend((self.changes.iter()).map(|change| describe_change(change) + "\n"));
+        for change in self.changes {
+            let key = self.request_keys.get(&change.request_id);
+            let key = key.map(|key| format!(" with key {:.16}", key.to_string()));
+            text += &format!("{}{}\n", describe_change(change), key.unwrap_or_default());
+        }
         text + &match self.at_ms {
             Some(time_ms) => format!("at {}:\n{record}", format_time(time_ms)),
             None => format!(

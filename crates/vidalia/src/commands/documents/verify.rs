@@ -47,6 +47,9 @@ pub struct VerifyArguments {
     /// Require this pledgee. Only a batch or block proof also shows that the site is not suspended
     #[arg(long, value_name = "ACCOUNT")]
     pledgee: Option<AccountId>,
+    /// Require that --holder can sell: no pledge and no lock. Only a batch or block proof also shows that the site is not suspended
+    #[arg(long, requires = "holder", conflicts_with = "pledgee")]
+    unencumbered: bool,
     /// Check the receipt of a title proof as it was at this time, such as 2026-10-14T17:00:00-05:00
     #[arg(long, value_name = "RFC_3339_TIME")]
     at: Option<Timestamp>,
@@ -70,6 +73,7 @@ impl VerifyArguments {
             site: self.site,
             holder: self.holder,
             pledgee: self.pledgee,
+            is_unencumbered: self.unencumbered,
             at_ms: self.at.map(|time| time.as_millisecond().max(0) as u64),
             period: self.period,
             nonce: self.nonce,

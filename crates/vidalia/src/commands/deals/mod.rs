@@ -1,0 +1,6 @@
+//! `deal`, `delegate` and `consent`.
+
+pub mod deal;
+pub mod delegate;
+mod duration;
+mod text;

@@ -1,0 +1,98 @@
+//! Delegates on the command line.
+
+use crate::harness::TestCluster;
+
+#[tokio::test]
+async fn let_a_clerk_issue_within_a_limit_until_removed() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    let key = workspace.check_command("keygen --output clerk", 0)["public_key"].clone();
+    workspace.check_command("keygen --output other", 0);
+    let add = "delegate add --delegate-key clerk --operations issue,open-account --daily-limit 30t --valid-for 30d";
+    workspace.check_write(0, add, 0);
+    workspace.check_write(1, add, 2);
+    let issue = |number, status| {
+        let entry = format!("--receipt-number {number} --holder 1 --commodity corn --quantity 20t");
+        workspace.check_read(&format!("issue --key clerk {entry}"), status)
+    };
+    let receipt = issue("A1", 0)["receipt"].clone();
+    issue("A2", 1);
+    let title = workspace.check_read(&format!("title --receipt {receipt}"), 0);
+    assert_eq!(
+        title["request_keys"][title["changes"][0]["request_id"].as_str().unwrap()],
+        key
+    );
+    for command in [
+        "transfer --receipt 0 --to 1",
+        "rotate-key --new-key other",
+        "consent --none",
+    ] {
+        assert_eq!(
+            workspace.check_read(&format!("{command} --key clerk"), 1)["outcome"],
+            "wrong_key"
+        );
+    }
+    workspace.check_read("bind-key --key clerk --account 0", 1);
+    let listed = workspace.check_read("delegate list --account 0", 0);
+    assert_eq!(listed["delegates"][0]["used_grams"], 20_000_000);
+    let open = format!(
+        "open-account --key clerk --public-key {}",
+        key.as_str().unwrap()
+    );
+    workspace.check_read(&open, 0);
+    workspace.check_write(0, "delegate remove --delegate-key clerk", 0);
+    assert_eq!(workspace.check_read(&open, 1)["outcome"], "wrong_key");
+}
+
+#[tokio::test]
+async fn lock_and_transfer_only_with_two_approvals() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    for name in ["first", "second"] {
+        let key =
+            workspace.check_command(&format!("keygen --output {name}"), 0)["public_key"].clone();
+        let key = key.as_str().unwrap();
+        workspace.check_write(
+            1,
+            &format!("delegate add --delegate-key {key} --operations transfer --approvals 2"),
+            0,
+        );
+        workspace.check_read(&format!("delegate bind --key {name} --account 1"), 0);
+    }
+    workspace.check_read("delegate bind --key first --account 2", 1);
+    workspace.check_read("transfer --key first --receipt 1 --to 2", 1);
+    workspace.check_read("deal draft --output deal --lock 1 1:transfer:1:2", 0);
+    for _ in 0..2 {
+        assert_eq!(
+            workspace.check_read("deal sign deal --key first", 0)["is_approved"],
+            false
+        );
+    }
+    workspace.check_read("deal submit deal --key first", 1);
+    assert_eq!(
+        workspace.check_read("deal sign deal --key second", 0)["lock"]["outcome"],
+        "committed"
+    );
+
+    for name in ["owner", "recovery", "next"] {
+        workspace.check_command(&format!("keygen --output {name}"), 0);
+    }
+    let recovery = workspace.check_command("show-key --key recovery", 0)["public_key"].clone();
+    workspace.check_write(
+        1,
+        &format!(
+            "rotate-key --new-key owner --new-recovery-key {}",
+            recovery.as_str().unwrap()
+        ),
+        0,
+    );
+    workspace.check_read("rotate-key --key owner --new-key next", 0);
+    let bind = "bind-key --key next --account 1 --recovery-key recovery";
+    assert!(
+        workspace.check_read(bind, 1)["error"]
+            .to_string()
+            .contains("locked deals")
+    );
+    workspace.check_read("deal submit deal --key next", 0);
+    workspace.check_read(bind, 0);
+}

@@ -1,0 +1,183 @@
+//! A deal from operations as users state them.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    str::FromStr,
+    time::Duration,
+};
+
+use futures_util::future::try_join_all;
+use vidalia_client::{Client, ProofTarget};
+use vidalia_types::{
+    AccountId, AccountIdError, Deal, Extension, LOCK_VERSION_COUNT, Leg, MAX_DEAL_LIFETIME_MS,
+    Operation, Receipt, ReceiptId, Terms,
+};
+
+use super::{file::DealFile, review::list_recipients};
+use crate::{
+    WorkflowError::InvalidInput,
+    bundle::{Step, StepError, build_reference},
+    error::Result,
+};
+
+/// A draft is valid from this long before its author's time, so that no block is too early for it.
+const START_MARGIN_MS: u64 = 10_000;
+
+#[derive(Clone, Debug)]
+enum PartyAction {
+    Receipt(Step),
+    /// A `TransferPart` or a `PledgePart`.
+    Part(Extension),
+}
+
+/// An operation of one party, such as `7: transfer 7 42` or `7: pledge part2 9`.
+#[derive(Clone, Debug)]
+pub struct PartyStep {
+    account: AccountId,
+    action: PartyAction,
+}
+
+/// Why a text is no [`PartyStep`].
+#[derive(Debug, thiserror::Error)]
+pub enum PartyStepError {
+    #[error("expected an account, a colon and an operation, such as \"7: transfer 7 42\"")]
+    Syntax,
+    #[error("expected a part such as part1, the first receipt that the preceding splits create")]
+    Part,
+    #[error(transparent)]
+    Account(#[from] AccountIdError),
+    #[error(transparent)]
+    Step(#[from] StepError),
+}
+
+impl FromStr for PartyStep {
+    type Err = PartyStepError;
+
+    fn from_str(text: &str) -> Result<Self, PartyStepError> {
+        let (account, operation) = text.split_once(':').ok_or(PartyStepError::Syntax)?;
+        let account = account.trim().parse()?;
+        let action =
+            match Vec::from_iter(operation.split([' ', ':']).filter(|word| !word.is_empty()))[..] {
+                [verb @ ("transfer" | "pledge"), part, to] if part.starts_with("part") => {
+                    let number = part["part".len()..].parse::<u16>().ok();
+                    let index = (number.and_then(|number| number.checked_sub(1)))
+                        .ok_or(PartyStepError::Part)?;
+                    let to = to.parse()?;
+                    PartyAction::Part(match verb {
+                        "transfer" => Extension::TransferPart { index, to },
+                        _ => Extension::PledgePart { index, to },
+                    })
+                }
+                _ => PartyAction::Receipt(operation.parse()?),
+            };
+        Ok(Self { account, action })
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct DealOptions {
+    /// Each gets a leg without operations.
+    pub confirmers: Vec<AccountId>,
+    pub locking_accounts: Vec<AccountId>,
+    pub lifetime: Duration,
+    /// The loan of each pledge.
+    pub reference: Option<String>,
+}
+
+/// Returns one leg for each run of `steps` of one account. `records` have the current versions.
+fn build_legs(
+    steps: &[PartyStep],
+    options: &DealOptions,
+    mut records: BTreeMap<ReceiptId, (Receipt, Terms)>,
+) -> Result<Vec<Leg>> {
+    let (mut legs, mut named) = (Vec::new(), BTreeSet::new());
+    for run in steps.chunk_by(|left, right| left.account == right.account) {
+        let (account, mut operations) = (run[0].account, Vec::new());
+        for step in run {
+            operations.push(match &step.action {
+                PartyAction::Part(extension) => extension.to_operation(),
+                PartyAction::Receipt(step) => {
+                    let (record, terms) = records
+                        .get_mut(&step.receipt)
+                        .expect("each receipt is proved");
+                    let is_locked =
+                        named.insert(record.id) && options.locking_accounts.contains(&account);
+                    let rule = step.action.get_kind().get_receipt_rule();
+                    if is_locked && rule.is_some_and(|rule| rule.role.is_holder()) {
+                        record.version = record.version.wrapping_add(LOCK_VERSION_COUNT);
+                    }
+                    record.version = step.version.unwrap_or(record.version);
+                    let operation = step.action.build_operation(record, terms)?;
+                    record.version = record.version.wrapping_add(1);
+                    operation
+                }
+            });
+        }
+        let is_pledge = |operation: &Operation| {
+            matches!(operation, Operation::Pledge { .. })
+                || matches!(
+                    Extension::from_operation(operation),
+                    Some(Extension::PledgePart { .. })
+                )
+        };
+        if let Some(text) = options
+            .reference
+            .as_ref()
+            .filter(|_| operations.iter().any(is_pledge))
+        {
+            operations.insert(0, build_reference(text)?);
+        }
+        legs.push(Leg {
+            account,
+            operations,
+        });
+    }
+    Ok(legs)
+}
+
+/// Returns the unsigned deal of `steps` at the current versions of their receipts. A recipient that
+/// requires consent gets a leg too.
+pub async fn draft_deal(
+    client: &Client,
+    steps: &[PartyStep],
+    options: &DealOptions,
+) -> Result<DealFile> {
+    let lifetime_ms = u64::try_from(options.lifetime.as_millis()).unwrap_or(u64::MAX);
+    if !(1..=MAX_DEAL_LIFETIME_MS).contains(&lifetime_ms) {
+        return Err(InvalidInput(
+            "a deal is valid for at most 7 days".to_owned(),
+        ));
+    }
+    let ids = Vec::from_iter(steps.iter().filter_map(|step| match &step.action {
+        PartyAction::Receipt(step) => Some(step.receipt),
+        PartyAction::Part(_) => None,
+    }));
+    let records = client.fetch_records(&ids, ProofTarget::Current).await?;
+    let records =
+        (records.into_iter()).map(|record| (record.receipt.id, (record.receipt, record.terms)));
+    let now_ms = client.fetch_time_ms().await;
+    let mut deal = Deal {
+        valid_from_ms: now_ms.saturating_sub(START_MARGIN_MS),
+        deadline_ms: now_ms + lifetime_ms,
+        nonce: rand::random(),
+        locking_accounts: Vec::from_iter(BTreeSet::from_iter(options.locking_accounts.clone())),
+        legs: build_legs(steps, options, records.collect())?,
+    };
+    let mut confirmers = BTreeSet::from_iter(options.confirmers.clone());
+    let recipients = list_recipients(&deal);
+    let fetch_authority = |&(_, id, _): &(_, _, _)| client.fetch_authority(id, ProofTarget::Latest);
+    let authorities = try_join_all(recipients.iter().map(fetch_authority)).await?;
+    for ((_, id, consent), authority) in recipients.into_iter().zip(authorities) {
+        confirmers.extend(
+            Some(id).filter(|_| authority.consent.overlaps(consent) && !deal.has_party(id)),
+        );
+    }
+    let operations = Vec::new;
+    deal.legs.extend(confirmers.into_iter().map(|account| Leg {
+        account,
+        operations: operations(),
+    }));
+    deal.check_form()
+        .map_err(|error| InvalidInput(error.to_string()))?;
+    Ok(DealFile::new(client.get_registry_id().await?, deal))
+}

@@ -1,0 +1,15 @@
+//! Deals: the file that the parties pass around, its draft, and its review from proofs.
+
+mod draft;
+mod effects;
+mod explanation;
+mod file;
+mod review;
+mod signing;
+
+pub use draft::{DealOptions, PartyStep, PartyStepError, draft_deal};
+pub use effects::{Effect, Right};
+pub use explanation::{Obstacle, describe_operation};
+pub use file::DealFile;
+pub use review::{DealReview, DealStatus, LegStanding, Party, review_deal};
+pub use signing::{Signing, sign_deal};

@@ -1,0 +1,341 @@
+//! The state of a deal, and what each account gives and gets, from proofs of one period.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use futures_util::future::try_join_all;
+use serde::Serialize;
+use vidalia_client::{Client, DealHistory, ProofTarget, RequestLookup};
+use vidalia_types::{
+    AccountId, Authority, Consent, Deal, DealId, DealLock, DealRecord, DealState, Extension, Leg,
+    Operation, Outcome, Period, PublicKey, StateSummary, SystemKey, SystemRecord,
+};
+
+use super::{
+    effects::{Effect, compute_effects},
+    explanation::{Obstacle, describe_operation},
+    file::DealFile,
+};
+use crate::error::Result;
+
+/// The history of an operator can lag behind its checkpoints for a moment.
+const HISTORY_ATTEMPT_COUNT: usize = 5;
+const HISTORY_RETRY_DELAY: Duration = Duration::from_millis(300);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DealStatus {
+    /// It would commit with the signatures of all parties.
+    Open,
+    /// It has not committed, and the state would reject it now.
+    Blocked,
+    Committed,
+    Withdrawn,
+    /// It has not committed, and never will.
+    Expired,
+    /// It cannot commit now, and the operators' history does not show whether it has.
+    Unknown,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LegStanding {
+    /// The file lacks the signature of the account's key, and of enough delegates.
+    Unsigned,
+    /// The account can still withdraw.
+    Signed,
+    Locked,
+}
+
+#[derive(Debug, Serialize)]
+pub struct LegReview {
+    pub account: AccountId,
+    pub operations: Vec<String>,
+    /// Whether the draft says that the account locks.
+    pub is_locking: bool,
+    pub standing: LegStanding,
+}
+
+/// An account that has a leg, or gains or loses a right.
+#[derive(Debug, Serialize)]
+pub struct Party {
+    pub account: AccountId,
+    pub checksummed_account: String,
+    pub gives: Vec<Effect>,
+    pub gets: Vec<Effect>,
+}
+
+/// The keys that can sign for an account.
+#[derive(Debug)]
+pub(super) struct Signers {
+    pub(super) key: PublicKey,
+    pub(super) authority: Authority,
+}
+
+impl Signers {
+    /// Returns the approvals that `key` needs for `leg` at `now_ms`, or `None` if it may not sign it.
+    pub(super) fn get_approvals(&self, key: &PublicKey, leg: &Leg, now_ms: u64) -> Option<usize> {
+        if *key == self.key {
+            return Some(1);
+        }
+        let state =
+            (self.authority.find_delegate(key)).filter(|state| !state.is_expired(now_ms))?;
+        let is_permitted = state
+            .delegate
+            .find_forbidden_operation(&leg.operations)
+            .is_none();
+        is_permitted.then_some(state.delegate.approvals.into())
+    }
+}
+
+#[derive(Debug, Serialize)]
+pub struct DealReview {
+    pub deal_id: DealId,
+    pub status: DealStatus,
+    pub deadline_ms: u64,
+    /// The period of the proofs.
+    pub period: Period,
+    pub legs: Vec<LegReview>,
+    /// Empty unless the deal is open.
+    pub parties: Vec<Party>,
+    /// Whether the deal is open, and only confirmations can still stop it before the deadline.
+    pub is_secured: bool,
+    /// The accounts that have not locked, and so can still withdraw.
+    pub unlocked_accounts: BTreeSet<AccountId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub obstacle: Option<Obstacle>,
+    #[serde(skip)]
+    pub(super) timestamp_ms: u64,
+    #[serde(skip)]
+    pub(super) signers: BTreeMap<AccountId, Signers>,
+}
+
+/// Returns the step index, the recipient and the kind of each operation that can need consent.
+pub(super) fn list_recipients(deal: &Deal) -> Vec<(usize, AccountId, Consent)> {
+    let mut recipients = Vec::new();
+    for step in deal.iterate_steps() {
+        let part = step.operation.and_then(Extension::from_operation);
+        let pairs = match (step.operation, part) {
+            (_, Some(Extension::TransferPart { to, .. })) => [Some((to, Consent::TRANSFERS)), None],
+            (_, Some(Extension::PledgePart { to, .. })) => [Some((to, Consent::PLEDGES)), None],
+            (operation, _) => operation
+                .map(Operation::list_recipients)
+                .unwrap_or_default(),
+        };
+        recipients.extend(
+            pairs
+                .into_iter()
+                .flatten()
+                .map(|(id, kind)| (step.index, id, kind)),
+        );
+    }
+    recipients
+}
+
+async fn fetch_signers(
+    client: &Client,
+    deal: &Deal,
+    state: &StateSummary,
+    target: ProofTarget,
+) -> Result<BTreeMap<AccountId, Signers>> {
+    let recipients = list_recipients(deal).into_iter().map(|(_, id, _)| id);
+    let accounts = deal.legs.iter().map(|leg| leg.account).chain(recipients);
+    let accounts = BTreeSet::from_iter(accounts.filter(|id| u64::from(id.0) < state.accounts.size));
+    let entries = try_join_all(accounts.into_iter().map(async |id| {
+        let (proof, authority) = tokio::try_join!(
+            client.fetch_account_proof(id, target),
+            client.fetch_authority(id, target)
+        )?;
+        Result::<_>::Ok((
+            id,
+            Signers {
+                key: proof.leaf.key,
+                authority,
+            },
+        ))
+    }));
+    Ok(BTreeMap::from_iter(entries.await?))
+}
+
+/// Returns the first step that names an account which does not exist or has not consented.
+fn find_refused_step(
+    deal: &Deal,
+    signers: &BTreeMap<AccountId, Signers>,
+    is_locked: bool,
+) -> Option<(usize, Outcome)> {
+    let unknown = deal
+        .iterate_steps()
+        .find(|step| !signers.contains_key(&step.account));
+    let refused = list_recipients(deal).into_iter().find(|(_, id, kind)| {
+        (signers.get(id)).is_none_or(|signers| {
+            signers.authority.consent.overlaps(*kind) && !deal.has_party(*id) && !is_locked
+        })
+    });
+    (unknown.map(|step| (step.index, Outcome::WrongKey)))
+        .or(refused.map(|(index, ..)| (index, Outcome::UnknownAccount)))
+}
+
+fn list_parties(deal: &Deal, effects: &[Effect]) -> Vec<Party> {
+    let affected = effects
+        .iter()
+        .flat_map(|effect| [Some(effect.from), effect.to])
+        .flatten();
+    let accounts = BTreeSet::from_iter(deal.legs.iter().map(|leg| leg.account).chain(affected));
+    let select =
+        |is_match: &dyn Fn(&&Effect) -> bool| effects.iter().filter(is_match).cloned().collect();
+    Vec::from_iter(accounts.into_iter().map(|account| Party {
+        account,
+        checksummed_account: account.to_checksummed(),
+        gives: select(&|effect| effect.from == account),
+        gets: select(&|effect| effect.to == Some(account)),
+    }))
+}
+
+/// Returns whether `deal` has committed, if the operators know that up to `until_ms`.
+async fn find_commit(client: &Client, file: &DealFile, until_ms: u64) -> Result<Option<bool>> {
+    for _ in 0..HISTORY_ATTEMPT_COUNT {
+        match client.find_deal(&file.deal, until_ms).await? {
+            DealHistory::Committed(_) => return Ok(Some(true)),
+            DealHistory::Uncommitted => return Ok(Some(false)),
+            DealHistory::Unknown => tokio::time::sleep(HISTORY_RETRY_DELAY).await,
+        }
+    }
+    // Operators without a history still have the result window.
+    let id = file.deal.compute_id().compute_commit_id(&file.registry_id);
+    let lookup = client.find_request(&id, None).await?;
+    Ok(matches!(
+        lookup,
+        RequestLookup::Acknowledged(_) | RequestLookup::Executed(_)
+    )
+    .then_some(true))
+}
+
+/// `record` is that of the deal in a state with `timestamp_ms`, to which it applies if `is_applicable`.
+async fn determine_status(
+    client: &Client,
+    file: &DealFile,
+    record: Option<&DealRecord>,
+    (timestamp_ms, is_applicable): (u64, bool),
+) -> Result<DealStatus> {
+    let is_expired =
+        record.map_or(file.deal.deadline_ms, |record| record.deadline_ms) <= timestamp_ms;
+    // A commit uses the versions that the deal names.
+    let mut operations = file.deal.legs.iter().flat_map(|leg| &leg.operations);
+    let has_unused_version =
+        is_applicable && operations.any(|operation| operation.get_definition().target.is_some());
+    let has_committed = match record.map(|record| &record.state) {
+        Some(DealState::Withdrawn(_)) => return Ok(DealStatus::Withdrawn),
+        Some(DealState::Committed(_)) => Some(true),
+        Some(DealState::Locked(_)) => Some(false),
+        None if has_unused_version => Some(false),
+        None => find_commit(client, file, timestamp_ms).await?,
+    };
+    Ok(match has_committed {
+        Some(true) => DealStatus::Committed,
+        None => DealStatus::Unknown,
+        Some(false) if is_expired => DealStatus::Expired,
+        Some(false) if is_applicable => DealStatus::Open,
+        Some(false) => DealStatus::Blocked,
+    })
+}
+
+impl DealReview {
+    /// Returns whether `file` has the signatures that the leg at `index` needs.
+    pub(super) fn is_leg_signed(&self, file: &DealFile, index: usize) -> bool {
+        let leg = &file.deal.legs[index];
+        let entries =
+            (file.signatures.iter()).filter(|entry| usize::from(entry.leg_index) == index);
+        let signers = self.signers.get(&leg.account);
+        let needed = Vec::from_iter(
+            entries.filter_map(|entry| signers?.get_approvals(&entry.key, leg, self.timestamp_ms)),
+        );
+        needed.iter().any(|count| *count <= needed.len())
+    }
+
+    fn add_legs(&mut self, file: &DealFile, locks: &[DealLock]) {
+        for (index, leg) in file.deal.legs.iter().enumerate() {
+            let standing = match locks.iter().any(|lock| lock.account == leg.account) {
+                true => LegStanding::Locked,
+                false if self.is_leg_signed(file, index) => LegStanding::Signed,
+                false => LegStanding::Unsigned,
+            };
+            if standing != LegStanding::Locked {
+                self.unlocked_accounts.insert(leg.account);
+                self.is_secured &= leg.operations.is_empty();
+            }
+            self.legs.push(LegReview {
+                account: leg.account,
+                operations: Vec::from_iter(leg.operations.iter().map(describe_operation)),
+                is_locking: file.deal.locking_accounts.contains(&leg.account),
+                standing,
+            });
+        }
+    }
+}
+
+/// Reviews the deal of `file` at a checkpoint that satisfies `target`.
+pub async fn review_deal(
+    client: &Client,
+    file: &DealFile,
+    target: ProofTarget,
+) -> Result<DealReview> {
+    let (deal, deal_id) = (&file.deal, file.deal.compute_id());
+    let proof = client
+        .fetch_system_proof(SystemKey::Deal(deal_id), target)
+        .await?;
+    let (state, period) = (&proof.state, proof.checkpoint.period);
+    let record = (proof.find_record(SystemKey::Deal(deal_id))).and_then(SystemRecord::as_deal);
+    let locks = record.map_or(&[][..], DealRecord::get_locks);
+    let steps = deal
+        .iterate_steps()
+        .filter_map(|step| step.operation?.get_definition().target);
+    let ids = Vec::from_iter(
+        steps
+            .map(|target| target.id)
+            .filter(|id| id.0 < state.receipts.size),
+    );
+    let target = ProofTarget::Period(period);
+    let signers = fetch_signers(client, deal, state, target).await?;
+    let receipts = match ids.is_empty() {
+        true => None,
+        false => Some(client.fetch_batch_proof(&ids, target).await?),
+    };
+    let holdings = receipts.iter().flat_map(|proof| proof.iterate_holdings());
+    let effects = compute_effects(deal, locks, holdings);
+    let status =
+        determine_status(client, file, record, (state.timestamp_ms, effects.is_ok())).await?;
+    let rejection =
+        (effects.as_ref().err().copied()).or(find_refused_step(deal, &signers, !locks.is_empty()));
+    let withdrawal = deal.iterate_steps().find(|step| {
+        record.is_some_and(|record| record.state == DealState::Withdrawn(step.account))
+    });
+    let (status, rejection) = match status {
+        DealStatus::Open | DealStatus::Blocked if rejection.is_some() => {
+            (DealStatus::Blocked, rejection)
+        }
+        status => (
+            status,
+            withdrawal.map(|step| (step.index, Outcome::VersionConflict)),
+        ),
+    };
+    let mut review = DealReview {
+        deal_id,
+        status,
+        deadline_ms: deal.deadline_ms,
+        period,
+        legs: Vec::new(),
+        parties: match (status, effects) {
+            (DealStatus::Open, Ok(effects)) => list_parties(deal, &effects),
+            _ => Vec::new(),
+        },
+        is_secured: status == DealStatus::Open,
+        unlocked_accounts: BTreeSet::new(),
+        obstacle: rejection.map(|(index, outcome)| Obstacle::new(deal, index, outcome)),
+        timestamp_ms: state.timestamp_ms,
+        signers,
+    };
+    review.add_legs(file, locks);
+    Ok(review)
+}
