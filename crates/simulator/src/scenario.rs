@@ -125,6 +125,11 @@ pub struct Scenario {
 }
 
 impl Scenario {
+    /// Returns whether the clients also make deals, as in the ninth tenth of each billion seeds.
+    pub(crate) fn has_deals(&self) -> bool {
+        self.seed % 1_000_000_000 / 100_000_000 == 8
+    }
+
     /// Returns a scenario without faults.
     pub fn new(seed: u64, setup: Setup) -> Self {
         Self {

@@ -33,7 +33,9 @@ pub struct Leg {
 }
 
 /// The content of a deal, to which each of its legs commits.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 #[serde(deny_unknown_fields)]
 pub struct Deal {
     /// The deal executes only in a block with a timestamp in `valid_from_ms..deadline_ms`.

@@ -62,6 +62,51 @@ fn drop_only_lane_with_invalid_request_signature() {
     assert_eq!(harness.read_held_sequences(), [0, 0, 1, 0]);
 }
 
+/// Returns a submission of a deal whose second signature is forged unless `is_valid`.
+fn build_deal_request(is_valid: bool) -> Vec<u8> {
+    let key = vidalia_crypto::derive_test_account_key(AccountId(0));
+    let signatures = Vec::from_iter([1, u8::from(is_valid)].map(|signed_byte| LegSignature {
+        leg_index: 0,
+        key: key.get_public_key(),
+        request_id: RequestId([1; 32]),
+        signature: key.sign(REQUEST_NAMESPACE, &[signed_byte; 32]),
+    }));
+    let deal = Deal::default();
+    let submission = Extension::SubmitDeal(SignedDeal { signatures, deal });
+    let body = build_inner_body(AccountId(0), 0, &submission, []);
+    vidalia_crypto::sign_request(&REGISTRY_ID, &key, &body).1
+}
+
+#[test]
+fn drop_lane_with_invalid_signature_on_a_leg() {
+    let mut harness = Harness::start_fresh(3);
+    harness.deliver_message(
+        1,
+        Body::Batch(build_batch(1, 1, &build_deal_request(false))),
+    );
+    harness.deliver_message(2, Body::Batch(build_batch(2, 1, &build_deal_request(true))));
+    assert_eq!(harness.read_held_sequences(), [0, 0, 1, 0]);
+}
+
+#[test]
+fn hold_no_restored_batch_with_legs_that_an_earlier_release_voted_for() {
+    for (activates, expected) in [(false, [0, 0, 1, 0]), (true, [0, 1, 1, 0])] {
+        let batches = [
+            build_batch(1, 1, &build_deal_request(true)),
+            build_batch(2, 1, &build_request(1, 0)),
+        ];
+        let block = Block {
+            activates,
+            batches: batches.iter().map(build_reference).collect(),
+            ..Harness::start_fresh(3).build_block(None, 0, 1)
+        };
+        let batches = batches.map(|batch| ParsedBatch::parse(&REGISTRY_ID, batch).unwrap().into());
+        let voted = vec![(block.into(), batches.into())];
+        let mut harness = Harness::start_operator(3, SafetyState::default(), voted, true);
+        assert_eq!(harness.read_held_sequences(), expected);
+    }
+}
+
 #[test]
 fn drop_unsolicited_relay_and_batches_beyond_window() {
     let mut harness = Harness::start_fresh(3);

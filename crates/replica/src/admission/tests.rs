@@ -348,3 +348,28 @@ fn limit_committed_bytes_of_many_accounts() {
         "known issue: many accounts can fill the log"
     );
 }
+
+#[test]
+fn refuse_request_with_invalid_signature_on_a_leg() {
+    use vidalia_types::{Deal, Extension, LegSignature, SignedDeal};
+
+    let key = derive_test_account_key(AccountId(1));
+    let [valid, forged] = [7, 8].map(|signed_byte| {
+        let signatures = vec![LegSignature {
+            leg_index: 0,
+            key: key.get_public_key(),
+            request_id: RequestId([7; 32]),
+            signature: key.sign(REQUEST_NAMESPACE, &[signed_byte; 32]),
+        }];
+        let deal = Deal::default();
+        let lock = Extension::LockDeal(SignedDeal { signatures, deal }, AccountId(1));
+        build_request_with(0, vec![lock.to_operation()])
+    });
+    let admission = create_admission(LANE_CAPACITY);
+    let (results, _) =
+        admission.admit_requests(Now::default(), &[&valid, &forged], &TestState(|| ()));
+    assert!(matches!(
+        results[..],
+        [Ok(_), Err(Refusal::InvalidSignature)]
+    ));
+}

@@ -10,12 +10,13 @@ use vidalia_types::{
     RequestBody, RequestId, RestartDocument, StateRoot, TestState,
 };
 
-use super::ledger_model::LedgerModel;
+use super::{deal_model::DealModel, ledger_model::LedgerModel};
 use crate::{Property, Violation};
 
 pub(super) struct Chain {
     pub digests: BTreeMap<Height, BlockDigest>,
     pub model: LedgerModel,
+    pub deals: DealModel,
     /// The last block that the model has executed.
     pub model_height: Height,
     pub restarts: Vec<RestartDocument>,
@@ -28,6 +29,7 @@ impl Chain {
         Self {
             digests: BTreeMap::new(),
             model: LedgerModel::new(state),
+            deals: DealModel::default(),
             model_height: Height(0),
             restarts: Vec::new(),
             requests: BTreeMap::new(),
@@ -80,6 +82,7 @@ impl Chain {
                 block.compute_hash(registry_id),
                 || format!("the logged block of height {height}"),
             )?;
+            self.deals.begin_block(&mut self.model, &block);
             let mut outcomes = execution.outcomes.into_iter();
             for batch in batches
                 .into_iter()
@@ -100,7 +103,15 @@ impl Chain {
                 }
                 for ((id, _), outcome) in batch.iterate_requests().zip(outcomes.by_ref()) {
                     if let Some(body) = self.requests.get(id) {
-                        let expected = self.model.execute_request(&block, *id, body);
+                        let expected = self.model.execute_request(
+                            &block,
+                            *id,
+                            body,
+                            |model, signer, extension| {
+                                self.deals
+                                    .execute_extension(model, &block, signer, extension)
+                            },
+                        );
                         let actual = outcome.map(|outcome| outcome == Outcome::Committed);
                         Property::Promise1.require_equal(expected, actual, || {
                             format!("the success of {body:?} at height {height}, with outcome {outcome:?},")
@@ -108,6 +119,9 @@ impl Chain {
                     }
                 }
             }
+            Property::Promise1.require_equal(None, self.deals.repeated_id, || {
+                "the deal that has committed after its end".to_owned()
+            })?;
             self.model_height = height;
         }
         Ok(())

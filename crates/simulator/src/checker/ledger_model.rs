@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use vidalia_types::{
-    AccountId, Block, Height, Operation, Period, Receipt, ReceiptId, RequestBody, RequestId,
-    Signer, TestState, VersionedReceipt,
+    AccountId, Block, Extension, Height, Operation, Period, Receipt, ReceiptId, RequestBody,
+    RequestId, Signer, TestState, VersionedReceipt,
     limits::{MAX_EXPIRY_MS, PERIOD_MS},
 };
 
@@ -76,6 +76,10 @@ impl LedgerModel {
         Some(*holding)
     }
 
+    pub fn push_holding(&mut self, receipt: ReceiptId, height: Height, holding: Holding) {
+        self.histories[receipt.0 as usize].push((height, holding));
+    }
+
     /// Skips from now on each request that a block of `periods` could execute.
     pub fn exclude_periods(&mut self, periods: &Range<Period>) {
         self.excluded_expiries_ms
@@ -101,6 +105,7 @@ impl LedgerModel {
         block: &Block,
         id: RequestId,
         body: &RequestBody,
+        execute_extension: impl FnOnce(&mut Self, AccountId, Extension) -> bool,
     ) -> Option<bool> {
         let validity = block.timestamp_ms + 1..=block.timestamp_ms + MAX_EXPIRY_MS;
         if let (Signer::Account(signer), [operation]) = (body.signer, &body.operations[..])
@@ -114,7 +119,10 @@ impl LedgerModel {
             let change = self.compute_change(signer, operation, block.height);
             let result = ModelResult {
                 height: block.height,
-                is_committed: change.is_some(),
+                is_committed: (Extension::from_operation(operation))
+                    .map_or(change.is_some(), |extension| {
+                        execute_extension(self, signer, extension)
+                    }),
             };
             self.results.insert(id, result);
             if let Some((receipt, holding)) = change {
@@ -160,7 +168,7 @@ impl LedgerModel {
                 let is_valid = signer == WAREHOUSE && issuance.serial == self.get_receipt_count();
                 is_valid.then_some((ReceiptId(self.get_receipt_count()), holding))
             }
-            // The simulated clients send none of these.
+            // The simulated clients send none of these, or `DealModel` has them.
             Operation::Enforce { .. }
             | Operation::Split { .. }
             | Operation::Cancel { .. }

@@ -3,6 +3,7 @@
 mod block_proofs;
 mod chain;
 mod commits;
+mod deal_model;
 mod freshness;
 mod ledger_model;
 mod statements;
@@ -171,8 +172,14 @@ impl Checker {
             self.acknowledged_heights = AcknowledgedHeights::default();
             self.chain.digests.split_off(&base.get_next());
             self.chain.model.remove_blocks_above(base);
+            self.chain.deals.remove_blocks_above(base);
             self.chain.model_height = self.chain.model_height.min(base);
         }
+    }
+
+    /// Returns the numbers of locks, expired locks, withdrawals and commits of deals.
+    pub fn count_deal_phases(&self) -> [usize; 4] {
+        self.chain.deals.count_phases()
     }
 
     pub fn record_committee(&mut self, committee: &Committee) {

@@ -91,6 +91,8 @@ pub(super) struct Writes {
     /// Operators that accept requests and do not submit them.
     pub dropping_operators: OperatorSet,
     pub call_counts: CallCounts,
+    /// All drafts so far.
+    pub deals: Vec<vidalia_types::Deal>,
 }
 
 impl Writes {

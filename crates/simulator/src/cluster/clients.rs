@@ -58,6 +58,9 @@ impl Cluster<'_> {
     /// Returns an operation that is valid in the model's latest state, except for one in ten, and the
     /// receipt that it changes, or any for an issuance.
     fn choose_operation(&mut self) -> ((AccountId, Operation), ReceiptId) {
+        if let Some(choice) = self.choose_deal_operation() {
+            return choice;
+        }
         let (model, rng) = (self.checker.get_model(), &mut self.rng);
         let to = AccountId(rng.random_range(0..TEST_STATE.account_count));
         let id = ReceiptId(rng.random_range(0..model.get_receipt_count()));
@@ -82,6 +85,9 @@ impl Cluster<'_> {
                     terms: ByteString(vec![b'7'; rng.random_range(1..700)]),
                 };
                 (WAREHOUSE, Operation::Issue(Box::new(issuance)))
+            }
+            (_, Some(vidalia_types::LEDGER_ACCOUNT)) => {
+                (holding.holder, Operation::Transfer { receipt, to })
             }
             (_, Some(pledgee)) => (pledgee, Operation::Release { receipt }),
             (3, None) if to != holding.holder => {

@@ -4,6 +4,7 @@ mod block_reads;
 mod block_serving;
 mod client_state;
 mod clients;
+mod deals;
 mod divergence;
 mod driver;
 mod events;
@@ -80,6 +81,8 @@ pub struct RunReport {
     pub block_proof_count: u64,
     pub nonce_proof_count: u64,
     pub combined_proof_count: u64,
+    /// The locks, expired locks, withdrawals and commits of deals.
+    pub deal_counts: [usize; 4],
     /// The longest time from a request's creation to its acknowledgment, outages included.
     pub max_acknowledgment_ms: u64,
     /// The longest lag of a period to which promise 5 applied, at the slowest honest operator.
@@ -374,6 +377,7 @@ impl<'a> Cluster<'a> {
         RunReport {
             has_changed_members: self.has_changed_members(),
             trace_hash: self.trace.finish(),
+            deal_counts: self.checker.count_deal_phases(),
             event_count: self.queue.event_count,
             duration_ms: self.get_elapsed_ms().unwrap_or_default(),
             statuses: self.collect_statuses(),

@@ -2,6 +2,7 @@
 
 mod checkpoints;
 mod consensus;
+mod deals;
 mod framing;
 mod lanes;
 mod recovery;

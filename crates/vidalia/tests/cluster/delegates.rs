@@ -12,7 +12,9 @@ async fn let_a_clerk_issue_within_a_limit_until_removed() {
     workspace.check_write(0, add, 0);
     workspace.check_write(1, add, 2);
     let issue = |number, status| {
-        let entry = format!("--receipt-number {number} --holder 1 --commodity corn --quantity 20t");
+        let entry = format!(
+            "--receipt-number {number} --holder 1 --commodity corn --grade 2 --quantity 20t"
+        );
         workspace.check_read(&format!("issue --key clerk {entry}"), status)
     };
     let receipt = issue("A1", 0)["receipt"].clone();
