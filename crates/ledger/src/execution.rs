@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use vidalia_governance::Governance;
 use vidalia_types::{
-    Block, InnerRequest, Operation, OperatorId, Outcome, ParsedBatch, PublicKey, RawRequest,
-    RequestBody, RequestId, RequestResult, Signer, decode,
+    AccountId, Block, InnerRequest, Operation, OperatorId, Outcome, ParsedBatch, PublicKey,
+    RawRequest, ReceiptId, RequestBody, RequestId, RequestResult, Signer, decode,
     limits::{FORMAT_VERSION, MAX_EXPIRY_MS},
 };
 
@@ -137,6 +137,28 @@ impl Execution<'_> {
         {
             return None;
         }
+        let mut result = RequestResult {
+            request_id: *request.id,
+            expires_at_ms: request.body.expires_at_ms,
+            outcome: Outcome::Committed,
+            operation_index: 0,
+            first_receipt: ReceiptId(0),
+            first_account: AccountId(0),
+        };
+        if let Signer::Account(signer) = request.body.signer
+            && let Some(outcome) =
+                (self.tables).try_reassign_receipt((signer, &request.key), &request.body.operations)
+        {
+            result.outcome = outcome;
+            self.window.push_result(ResultRecord::from_result(&result));
+            return Some(outcome);
+        }
+        Some(self.apply_request(request, result))
+    }
+
+    /// Applies `request` atomically, and records `result` with what that has determined.
+    #[inline(never)]
+    fn apply_request(&mut self, request: &Request, result: RequestResult) -> Outcome {
         let next_ids = self.tables.get_next_ids();
         let (block, governance) = (self.block, &mut *self.governance);
         let operations = request.body.operations.as_slice();
@@ -157,20 +179,16 @@ impl Execution<'_> {
         let (first_receipt, first_account) = self.tables.select_created_ids(next_ids);
         self.window
             .push_result(ResultRecord::from_result(&RequestResult {
-                request_id: *request.id,
-                expires_at_ms: request.body.expires_at_ms,
                 outcome,
                 operation_index: operation_index as u8,
                 first_receipt,
                 first_account,
+                ..result
             }));
-        if !self.tables.extensions.inner_results.is_empty() {
-            self.push_inner_results();
-        }
-        Some(outcome)
+        self.push_inner_results();
+        outcome
     }
 
-    #[cold]
     fn push_inner_results(&mut self) {
         for InnerResult { key, body, result } in self.tables.extensions.inner_results.drain(..) {
             let record = ResultRecord::from_result(&result);

@@ -4,7 +4,7 @@
 use vidalia_governance::Governance;
 use vidalia_types::{
     Account, AccountId, Block, Extension, LEDGER_ACCOUNT, Operation, Outcome, ProtocolVersion,
-    PublicKey, RequestId, limits::MAX_OPERATIONS,
+    PublicKey, ReceiptStatus, RequestId, limits::MAX_OPERATIONS,
 };
 
 use crate::{
@@ -14,12 +14,6 @@ use crate::{
 
 fn is_rotation(operation: &Operation) -> bool {
     matches!(operation, Operation::RotateKey { .. })
-}
-
-/// Returns whether `operation` involves nothing but its receipt and its recipient.
-#[inline(always)]
-fn is_receipt_change(operation: &Operation) -> bool {
-    operation.get_definition().target.is_some()
 }
 
 impl Tables {
@@ -34,24 +28,32 @@ impl Tables {
         self.end_expired_deals();
     }
 
-    #[inline]
+    /// Returns the outcome of `operations` if they only reassign one receipt under the key of `signer`,
+    /// to no account that can require consent. Such a request changes nothing before its last check,
+    /// so it needs no savepoint.
+    #[inline(always)]
+    pub(crate) fn try_reassign_receipt(
+        &mut self,
+        (signer, key): (AccountId, &PublicKey),
+        operations: &[Operation],
+    ) -> Option<Outcome> {
+        let [operation] = operations else {
+            return None;
+        };
+        let definition = operation.get_definition();
+        let is_plain = definition.get_receipt_rule()?.status == ReceiptStatus::Active
+            && !(definition.recipient).is_some_and(|id| self.extensions.table.has_authority(id))
+            && self.get_account(signer)?.key == *key;
+        let result = is_plain.then(|| self.change_receipt::<false>(signer, operation))?;
+        Some(result.err().unwrap_or(Outcome::Committed))
+    }
+
     pub(crate) fn apply_account_request(
         &mut self,
         (signer, key): (AccountId, &PublicKey),
         operations: &[Operation],
         has_committed: &dyn Fn(&RequestId) -> bool,
     ) -> Result<(), Rejection> {
-        // Nearly all requests have this form, for which most steps below do nothing.
-        if let [operation] = operations
-            && is_receipt_change(operation)
-            && let Some(account) = self
-                .get_account(signer)
-                .filter(|account| account.key == *key)
-        {
-            return (self.apply_operation(&account, key, operation))
-                .and_then(|()| self.check_consent(signer, operation, Consenting::Nobody))
-                .map_err(|outcome| (0, outcome));
-        }
         // `KeyCheckBudget` charges a committed request for one rotation.
         let rotations = operations.iter().filter(|operation| is_rotation(operation));
         require(
@@ -74,7 +76,7 @@ impl Tables {
         operations: &[Operation],
     ) -> Result<(), Rejection> {
         if let [operation] = operations
-            && is_receipt_change(operation)
+            && operation.get_definition().target.is_some()
             && !self.extensions.table.has_authority(id)
         {
             // This account passes the check of the signer's key, without a cache miss.
