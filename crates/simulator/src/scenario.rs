@@ -125,9 +125,11 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    /// Returns whether the clients also make deals, as in the ninth tenth of each billion seeds.
+    /// Returns whether the clients also make deals, as in the ninth tenth of each billion seeds. The
+    /// model lacks the delay of up to a period after an upgrade from version 1.
     pub(crate) fn has_deals(&self) -> bool {
         self.seed % 1_000_000_000 / 100_000_000 == 8
+            && self.setup.protocol_version > ProtocolVersion::V1
     }
 
     /// Returns a scenario without faults.

@@ -144,6 +144,8 @@ impl DealModel {
     ) -> bool {
         let height = block.height;
         match extension {
+            // Every block of protocol version 4 has this flag.
+            _ if !block.activates => return false,
             Extension::SubmitDeal(SignedDeal { signatures, deal }) => {
                 let first_unlocked = u8::from(self.get_phase(&deal) == Some(Phase::Locked));
                 let is_signed = |index| signatures.iter().any(|entry| entry.leg_index == index);
