@@ -1,6 +1,8 @@
 /** Committed operations, from the feed or from a proved request, and their effect on a receipt. */
 
-import { type Codec, U16, U32, U64, type ValueOf, defineEnum, defineList } from "./codec.js";
+import { hexToBytes } from "@noble/hashes/utils.js";
+
+import { type Codec, TEXT, U16, U32, U64, type ValueOf, defineEnum, defineList } from "./codec.js";
 import { HASH, type Receipt, UNIT } from "./formats.js";
 import type { ExecutedRequest } from "./history-formats.js";
 import { getField } from "./json.js";
@@ -40,6 +42,9 @@ const OPTIONAL_FIELDS = {
   quantity: U64,
   unit: UNIT,
   terms_index: U32,
+  deal: HASH,
+  cause: TEXT,
+  reference: TEXT,
 };
 type ValuesOf<F> = { readonly [Name in keyof F]: ValueOf<F[Name]> };
 
@@ -59,6 +64,19 @@ export function getFirstCursor(height: bigint): bigint {
   return height << ORDINAL_BITS;
 }
 
+/** The hex with which the header of a leg or a derived request starts, and its cause. */
+const HEADERS = [["03"], ["040301"], ["0401", "lock"], ["0402", "unlock"]] as const;
+const SITE_KEYS_PREFIX = "0404";
+const REFERENCE_PREFIX = "08";
+
+/** Returns what the first of `operations` says about all changes of its request. */
+function readHeader([first]: readonly Operation[]): Pick<Change, "deal" | "cause"> {
+  const payload = first && "governance" in first ? first.governance : "";
+  const [prefix, cause] = HEADERS.find(([start]) => payload.startsWith(start)) ?? [];
+  if (prefix) return { deal: payload.slice(prefix.length), ...(cause && { cause }) };
+  return payload.startsWith(SITE_KEYS_PREFIX) ? { cause: "site_keys" } : {};
+}
+
 /** Returns the changes that `request` made, each with the first cursor of its block. */
 export function listChanges({ body, result, block }: ExecutedRequest): Change[] {
   if (result.outcome !== "committed" || !("account" in body.signer)) return [];
@@ -69,7 +87,9 @@ export function listChanges({ body, result, block }: ExecutedRequest): Change[] 
     timestamp_ms,
     request_id: result.request_id,
     signer,
+    ...readHeader(body.operations),
   };
+  let loan = {};
   const buildChange = (kind: Change["kind"], { receipt }: { receipt: VersionedReceipt }) => ({
     ...common,
     kind,
@@ -78,10 +98,16 @@ export function listChanges({ body, result, block }: ExecutedRequest): Change[] 
   });
   let [nextReceipt, nextAccount] = [result.first_receipt, result.first_account];
   return body.operations.flatMap((operation: Operation): Change | [] => {
+    if ("governance" in operation && operation.governance.startsWith(REFERENCE_PREFIX)) {
+      // The text follows the tag and its length.
+      const bytes = hexToBytes(operation.governance).subarray(1 + 4);
+      const reference = new TextDecoder("utf-8", { ignoreBOM: true }).decode(bytes);
+      loan = reference ? { reference } : {};
+    }
     if ("transfer" in operation)
       return { ...buildChange("transfer", operation.transfer), holder: operation.transfer.to };
     if ("pledge" in operation)
-      return { ...buildChange("pledge", operation.pledge), pledgee: operation.pledge.to };
+      return { ...buildChange("pledge", operation.pledge), pledgee: operation.pledge.to, ...loan };
     if ("release" in operation) return buildChange("release", operation.release);
     if ("enforce" in operation)
       return { ...buildChange("enforce", operation.enforce), holder: signer };
@@ -95,7 +121,7 @@ export function listChanges({ body, result, block }: ExecutedRequest): Change[] 
       const { holder, pledgee, site, commodity, quantity, unit } = operation.issue;
       const fields = {
         holder,
-        ...(pledgee !== null && { pledgee }),
+        ...(pledgee !== null && { pledgee, ...loan }),
         site,
         commodity,
         quantity,

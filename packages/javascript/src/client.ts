@@ -74,6 +74,7 @@ import {
   prepareRequest,
 } from "./requests.js";
 import { type PageResult, type ProofRequest, submitPage } from "./submission.js";
+import { SYSTEM_KEY, SYSTEM_PROOF, type SystemKey, type SystemProof } from "./system-table.js";
 import type { Title } from "./title.js";
 import {
   type AccountTracker,
@@ -350,6 +351,22 @@ export class Client {
       `/v1/accounts/${U32.parseValue(account, "account")}/proof`,
       ACCOUNT_PROOF,
       (candidate, period) => this.verifier.verifyAccountProof(candidate, account, { period }),
+      options,
+    );
+  }
+
+  /** Like `fetchProof`, for the delegates and consent of an account, or the locks of a deal. */
+  async fetchSystemProof(
+    key: SystemKey,
+    options: Freshness & ProofOptions = {},
+  ): Promise<SystemProof> {
+    const checked = SYSTEM_KEY.parseValue(key, "key");
+    return this.#exchangeForProof(
+      "deal" in checked
+        ? `/v1/deals/${checked.deal}/proof`
+        : `/v1/accounts/${checked.authority}/authority`,
+      SYSTEM_PROOF,
+      (candidate, period) => this.verifier.verifySystemProof(candidate, key, { period }),
       options,
     );
   }

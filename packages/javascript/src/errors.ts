@@ -14,6 +14,7 @@ export type VerifyErrorCode =
   | "wrong_request"
   | "wrong_holder"
   | "wrong_pledgee"
+  | "encumbered"
   | "wrong_key"
   | "wrong_recovery_key"
   | "retired_receipt"

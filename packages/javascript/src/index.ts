@@ -16,6 +16,18 @@ export {
   getCommodityName,
   parseAccountId,
 } from "./conventions.js";
+export {
+  type Deal,
+  type DealFile,
+  type Extension,
+  LEDGER_ACCOUNT,
+  checkUnencumbered,
+  computeCommitId,
+  computeDealId,
+  encodeExtension,
+  parseDealFile,
+  signDeal,
+} from "./deals.js";
 export type { PageRecorder, ReadOptions } from "./document-reader.js";
 export {
   MissingProofError,
@@ -68,6 +80,12 @@ export {
   type SignedRequest,
   type VersionedReceipt,
 } from "./requests.js";
+export {
+  type SystemKey,
+  type SystemProof,
+  type SystemRecord,
+  findSystemRecord,
+} from "./system-table.js";
 export { type Title, findReceiptAt } from "./title.js";
 export {
   AccountTracker,

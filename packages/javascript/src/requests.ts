@@ -38,7 +38,7 @@ const ASSIGNMENT = defineStruct({ receipt: VERSIONED_RECEIPT, to: U32 });
 const RECEIPT_REFERENCE = defineStruct({ receipt: VERSIONED_RECEIPT });
 const ACCOUNT_KEYS = defineStruct({ key: PUBLIC_KEY, recovery_key: defineOption(PUBLIC_KEY) });
 
-const OPERATION = defineUnion({
+export const OPERATION = defineUnion({
   transfer: ASSIGNMENT,
   pledge: ASSIGNMENT,
   release: RECEIPT_REFERENCE,

@@ -63,6 +63,13 @@ import {
   sortIds,
 } from "./portfolio.js";
 import { checkFormatVersion, checkPath, checkState, checkStateRoot } from "./statement.js";
+import {
+  SYSTEM_KEY,
+  SYSTEM_PROOF,
+  type SystemKey,
+  type SystemProof,
+  checkSystemInclusion,
+} from "./system-table.js";
 import { type Title, checkExecution, checkInclusion, checkTitle, findReceiptAt } from "./title.js";
 
 const CHECKPOINT_DST = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
@@ -145,6 +152,14 @@ export class Verifier {
     const proof = parseInput(ACCOUNT_PROOF, input, "proof");
     const index = BigInt(U32.parseValue(account, "account"));
     checkPath("accounts", ACCOUNT.encodeValue(proof.leaf), index, proof.state.accounts, proof.path);
+    this.#checkSignedState(proof, freshness);
+    return proof;
+  }
+
+  /** Verifies the record of `key` or its absence, which `findSystemRecord` then returns. */
+  verifySystemProof(input: JsonInput, key: SystemKey, freshness: Freshness = {}): SystemProof {
+    const proof = parseLargeInput(SYSTEM_PROOF, input);
+    checkSystemInclusion(proof, SYSTEM_KEY.parseValue(key, "key"));
     this.#checkSignedState(proof, freshness);
     return proof;
   }

@@ -10,6 +10,15 @@ from vidalia.conventions import (
     get_commodity_name,
     parse_account_id,
 )
+from vidalia.deals import (
+    LEDGER_ACCOUNT,
+    DealFile,
+    build_consent,
+    build_delegate_addition,
+    build_delegate_removal,
+    build_reference,
+    check_unencumbered,
+)
 from vidalia.errors import (
     RefusedError,
     UnavailableError,
@@ -40,6 +49,7 @@ from vidalia.json_text import Variant, format_json
 from vidalia.operations import (
     Cancel,
     Enforce,
+    Extension,
     Issue,
     OpenAccount,
     Operation,
@@ -58,6 +68,7 @@ from vidalia.signing import (
     SignedRequest,
     UnknownOutcomeError,
 )
+from vidalia.system_table import Authority, Consent, DealRecord, Delegate, SystemProof
 from vidalia.title import Title
 from vidalia.tracker import (
     AccountTracker,
@@ -70,6 +81,7 @@ from vidalia.tracker import (
 from vidalia.verifier import Verifier
 
 __all__ = [
+    "LEDGER_ACCOUNT",
     "MAX_BLOCK_AGE_MS",
     "MAX_CHECKPOINT_AGE_MS",
     "AccountKey",
@@ -78,6 +90,7 @@ __all__ = [
     "AccountTracker",
     "AccountUpdate",
     "Acknowledgment",
+    "Authority",
     "BatchProof",
     "BlockProof",
     "Cancel",
@@ -85,8 +98,13 @@ __all__ = [
     "ChangePage",
     "Checkpoint",
     "Client",
+    "Consent",
+    "DealFile",
+    "DealRecord",
+    "Delegate",
     "Enforce",
     "ExecutedRequest",
+    "Extension",
     "Holding",
     "Issue",
     "MissingProofError",
@@ -111,6 +129,7 @@ __all__ = [
     "SiteProof",
     "Split",
     "SubmitResult",
+    "SystemProof",
     "Terms",
     "Title",
     "TitleProof",
@@ -124,6 +143,11 @@ __all__ = [
     "VerifyErrorCode",
     "VersionedReceipt",
     "VidaliaError",
+    "build_consent",
+    "build_delegate_addition",
+    "build_delegate_removal",
+    "build_reference",
+    "check_unencumbered",
     "format_account_id",
     "format_json",
     "format_quantity",

@@ -5,18 +5,22 @@ import typing
 from dataclasses import MISSING, dataclass, fields, replace
 from typing import Any, Literal
 
-from vidalia.codec import U16, U32, U64, Bytes32, derive_codec
+from vidalia.codec import U16, U32, U64, Bytes32, Text, derive_codec
 from vidalia.formats import Receipt, Unit
 from vidalia.history_formats import ExecutedRequest
 from vidalia.json_text import get_field
 
 _ORDINAL_BITS = 20
 """Bits of a cursor below its height."""
+_HEADERS = [(b"\3", None), (b"\4\3\1", None), (b"\4\1", "lock"), (b"\4\2", "unlock")]
+"""The bytes before the deal id in the header of a leg or a derived request, and its cause."""
+_SITE_KEYS_PREFIX = b"\4\4"
+_REFERENCE_PREFIX = b"\x08"
 
 
 @dataclass(frozen=True)
 class Change:
-    """`version`, `holder` and `pledgee` are new values. The last five fields describe `receipt`."""
+    """`version`, `holder` and `pledgee` are new. `site` to `terms_index` describe `receipt`."""
 
     cursor: U64
     height: U64
@@ -46,6 +50,10 @@ class Change:
     quantity: U64 | None = None
     unit: Unit | None = None
     terms_index: U32 | None = None
+    deal: Bytes32 | None = None
+    cause: Text | None = None
+    """`lock` or `unlock` for the steps of a lock, or `site_keys` for a quorum's change of keys."""
+    reference: Text | None = None
 
 
 _FIELD_CODECS = {
@@ -73,17 +81,33 @@ def get_first_cursor(height: int) -> int:
     return height << _ORDINAL_BITS
 
 
+def _read_header(payload: bytes) -> dict[str, object]:
+    """Returns what the header of a leg or a derived request says about all of its changes."""
+    for prefix, cause in _HEADERS:
+        if payload.startswith(prefix):
+            return {"deal": payload.removeprefix(prefix), "cause": cause}
+    return {"cause": "site_keys"} if payload.startswith(_SITE_KEYS_PREFIX) else {}
+
+
 def list_changes(request: ExecutedRequest) -> list[Change]:
     """Returns the changes that `request` made, each with the first cursor of its block."""
     result, block, signer = request.result, request.block, request.body.signer.value
     receipt_ids = itertools.count(result.first_receipt)
     account_ids = itertools.count(result.first_account)
-    changes = []
+    if result.outcome != "committed" or request.body.signer.name != "account":
+        return []
+    changes, reference = [], None
+    header: dict[str, object] = {}
     for variant in request.body.operations:
         kind, operation = variant.name, variant.value
-        if result.outcome != "committed" or kind in ("governance", "after"):
+        if kind == "governance":
+            header = _read_header(operation) or header
+            if operation.startswith(_REFERENCE_PREFIX):
+                # The text follows the tag and its length.
+                reference = operation[1 + 4 :].decode() or None
+        if kind in ("governance", "after"):
             continue
-        values: dict[str, Any] = {"kind": kind}
+        values: dict[str, Any] = {"kind": kind, **header}
         if hasattr(operation, "receipt"):
             values.update(
                 receipt=operation.receipt.id, version=(operation.receipt.version + 1) % 2**32
@@ -104,6 +128,8 @@ def list_changes(request: ExecutedRequest) -> list[Change]:
                 values.update({name: getattr(operation, name) for name in names})
             case "open_account":
                 values.update(account=next(account_ids))
+        if values.get("pledgee") is not None:
+            values.update(reference=reference)
         cursor = get_first_cursor(block.height)
         changes.append(
             Change(cursor, block.height, block.timestamp_ms, result.request_id, signer, **values)

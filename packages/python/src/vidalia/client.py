@@ -68,6 +68,7 @@ from vidalia.signing import (
     sign_request,
 )
 from vidalia.submission import OutageDetector, PageResult, ProofRequest, Submission
+from vidalia.system_table import SystemKey, SystemProof, encode_key
 from vidalia.title import Title
 from vidalia.tracker import (
     AccountTracker,
@@ -357,6 +358,24 @@ class Client:
         """Like `fetch_proof`, for the keys of `account`."""
         path = f"/v1/accounts/{U32_CODEC.parse_value(account, 'account')}/proof"
         verify_proof = partial(self.verifier.verify_account_proof, account=account)
+        return self._reader.read_proof(ProofRoute(path), verify_proof, period, min_period, after)
+
+    def fetch_system_proof(
+        self,
+        key: SystemKey,
+        *,
+        period: int | None = None,
+        min_period: int = 0,
+        after: Acknowledgment | None = None,
+    ) -> SystemProof:
+        """Like `fetch_proof`, for an account's delegates and consent, or the locks of a deal."""
+        encode_key(key)
+        path = (
+            f"/v1/deals/{key.hex()}/proof"
+            if isinstance(key, bytes)
+            else f"/v1/accounts/{key}/authority"
+        )
+        verify_proof = partial(self.verifier.verify_system_proof, key=key)
         return self._reader.read_proof(ProofRoute(path), verify_proof, period, min_period, after)
 
     def check_account_keys(

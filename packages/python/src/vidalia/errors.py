@@ -14,6 +14,7 @@ VerifyErrorCode = Literal[
     "wrong_request",
     "wrong_holder",
     "wrong_pledgee",
+    "encumbered",
     "wrong_key",
     "wrong_recovery_key",
     "retired_receipt",

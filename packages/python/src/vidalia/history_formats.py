@@ -38,7 +38,7 @@ MAX_PROOF_RECEIPTS = 256
 """Most receipts that one call proves."""
 
 
-class _UnionCodec:
+class UnionCodec:
     """An object with exactly one of the fields `annotations`, encoded after its index."""
 
     def __init__(self, **annotations: object) -> None:
@@ -71,9 +71,9 @@ class _ArrayCodec(ListCodec):
         return b"".join(map(self.codec.encode_value, value))
 
 
-_Operation: TypeAlias = Annotated[
+EncodedOperation: TypeAlias = Annotated[
     Variant,
-    _UnionCodec(
+    UnionCodec(
         transfer=operations.Transfer,
         pledge=operations.Pledge,
         release=operations.Release,
@@ -94,10 +94,10 @@ class RequestBody:
     """The signed content of a request."""
 
     format_version: U8
-    signer: Annotated[Variant, _UnionCodec(account=U32, operator=U16)]
+    signer: Annotated[Variant, UnionCodec(account=U32, operator=U16)]
     expires_at_ms: U64
     nonce: U32
-    operations: tuple[_Operation, ...]
+    operations: tuple[EncodedOperation, ...]
 
 
 @dataclass(frozen=True)
@@ -133,7 +133,7 @@ class RequestProof:
     format_version: U8
     request: ExecutedRequest
     anchor: Annotated[
-        Variant, _UnionCodec(block_signature=BlockSignatureAnchor, blocks_tree=BlocksTreeAnchor)
+        Variant, UnionCodec(block_signature=BlockSignatureAnchor, blocks_tree=BlocksTreeAnchor)
     ]
 
 

@@ -90,8 +90,24 @@ class RotateKey:
     recovery_key: Bytes32 | None
 
 
+@dataclass(frozen=True)
+class Extension:
+    """Operation 9 of an account, which `vidalia.deals` builds."""
+
+    payload: ByteString
+
+
 Operation: TypeAlias = (
-    Transfer | Pledge | Release | Enforce | Split | Cancel | Issue | OpenAccount | RotateKey
+    Transfer
+    | Pledge
+    | Release
+    | Enforce
+    | Split
+    | Cancel
+    | Issue
+    | OpenAccount
+    | RotateKey
+    | Extension
 )
 """In the order of the variant numbers."""
 

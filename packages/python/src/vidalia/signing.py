@@ -63,6 +63,18 @@ class AccountSigner(Protocol):
         """Returns the plain Ed25519 signature of `message`."""
 
 
+def compute_request_id(registry_id: bytes, public_key: bytes, body: bytes) -> bytes:
+    check_equal("malformed", "public key length", 32, len(public_key))
+    return sha256(_REQUEST_NAMESPACE + registry_id + public_key + body).digest()
+
+
+def sign_request_id(signer: AccountSigner, request_id: bytes) -> bytes:
+    message = bytes([len(_REQUEST_NAMESPACE)]) + _REQUEST_NAMESPACE + request_id
+    signature = signer.sign_message(message)
+    check_equal("malformed", "signature length", 64, len(signature))
+    return signature
+
+
 def sign_request(
     signer: AccountSigner,
     registry_id: bytes,
@@ -71,16 +83,12 @@ def sign_request(
     nonce: int,
 ) -> SignedRequest:
     account, public_key = signer.account, signer.public_key
-    check_equal("malformed", "public key length", 32, len(public_key))
     header = _BodyHeader(
         FORMAT_VERSION, _ACCOUNT_SIGNER_VARIANT, account, expires_at_ms, nonce, len(operations)
     )
     body = encode_struct(header) + b"".join(map(encode_operation, operations))
-    request_id = sha256(_REQUEST_NAMESPACE + registry_id + public_key + body).digest()
-    message = bytes([len(_REQUEST_NAMESPACE)]) + _REQUEST_NAMESPACE + request_id
-    signature = signer.sign_message(message)
-    check_equal("malformed", "signature length", 64, len(signature))
-    return SignedRequest(request_id, public_key + signature + body)
+    request_id = compute_request_id(registry_id, public_key, body)
+    return SignedRequest(request_id, public_key + sign_request_id(signer, request_id) + body)
 
 
 class AccountKey:

@@ -47,6 +47,7 @@ from vidalia.portfolio import (
     check_receipt_set,
 )
 from vidalia.statement import check_format_version, check_path, check_state, check_state_root
+from vidalia.system_table import SystemKey, SystemProof, check_system_inclusion
 from vidalia.title import Title, check_execution, check_inclusion, check_title
 
 T = TypeVar("T")
@@ -134,6 +135,15 @@ class Verifier:
         proof = parse_struct(AccountProof, document, "proof")
         index = U32_CODEC.parse_value(account, "account")
         check_path("accounts", proof.leaf, index, proof.state.accounts, proof.path)
+        self._check_signed_state(proof, period)
+        return proof
+
+    def verify_system_proof(
+        self, document: JsonInput, key: SystemKey, *, period: int | None = None
+    ) -> SystemProof:
+        """Verifies the record of `key` or its absence, which `find_record` then returns."""
+        proof = _parse_large_proof(SystemProof, document)
+        check_system_inclusion(proof, key)
         self._check_signed_state(proof, period)
         return proof
 

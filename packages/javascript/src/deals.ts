@@ -1,0 +1,142 @@
+/** Deals, delegates and consent, as specified in `docs/protocol/deals.md`. */
+
+import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+
+import {
+  type Codec,
+  type JsonInput,
+  TEXT,
+  U16,
+  U32,
+  U64,
+  U8,
+  type ValueOf,
+  defineHex,
+  defineList,
+  defineStruct,
+  defineUnion,
+  parseInput,
+  throwMalformed,
+} from "./codec.js";
+import { VerifyError, checkEqual } from "./errors.js";
+import { checkAccounts } from "./expectation.js";
+import { FORMAT_VERSION, HASH, PUBLIC_KEY, type Receipt } from "./formats.js";
+import { hashParts } from "./merkle.js";
+import {
+  type AccountSigner,
+  OPERATION,
+  type Operation,
+  REQUEST_BODY,
+  REQUEST_NAMESPACE,
+  prepareRequest,
+} from "./requests.js";
+import { CONSENT, DELEGATE } from "./system-table.js";
+
+/** The pledgee of a receipt that its holder has locked. No account has this id. */
+export const LEDGER_ACCOUNT = 0xfffffffe;
+/** The expiry of every leg and derived request. */
+const INNER_EXPIRY_MS = 253_370_764_800_000n;
+const DEAL_PREFIX = utf8ToBytes("vidalia/deal/v1");
+const DEAL_FILE_VERSION = 1;
+
+const DEAL = defineStruct({
+  valid_from_ms: U64,
+  deadline_ms: U64,
+  nonce: U32,
+  locking_accounts: defineList(U32),
+  legs: defineList(defineStruct({ account: U32, operations: defineList(OPERATION) })),
+});
+const SIGNATURES = defineList(
+  defineStruct({ leg_index: U8, key: PUBLIC_KEY, request_id: HASH, signature: defineHex(64) }),
+);
+const DEAL_FILE = defineStruct({
+  format_version: U8,
+  registry_id: HASH,
+  deal: DEAL,
+  signatures: SIGNATURES,
+});
+const PART = defineStruct({ index: U16, to: U32 });
+const EXTENSION = defineUnion({
+  submit_deal: defineStruct({ signatures: SIGNATURES, deal: DEAL }),
+  lock_deal: defineStruct({ signatures: SIGNATURES, deal: DEAL, account: U32 }),
+  withdraw_deal: DEAL,
+  leg: HASH,
+  derived: defineUnion({ commit: HASH }),
+  add_delegate: DELEGATE,
+  remove_delegate: PUBLIC_KEY,
+  set_consent: CONSENT,
+  reference: TEXT,
+  transfer_part: PART,
+  pledge_part: PART,
+});
+
+export type Deal = ValueOf<typeof DEAL>;
+/** The content of a file of `vidalia deal`. `formatJson` writes it. */
+export type DealFile = ValueOf<typeof DEAL_FILE>;
+export type Extension = ValueOf<typeof EXTENSION>;
+
+function encodeChecked<T>(codec: Codec<T>, value: T, path: string): Uint8Array {
+  return codec.encodeValue(codec.parseValue(value, path));
+}
+
+/** Returns the operation that carries `extension`. */
+export function encodeExtension(extension: Extension): Operation {
+  return { governance: bytesToHex(encodeChecked(EXTENSION, extension, "extension")) };
+}
+
+/** Parses a deal file. It checks neither the signatures nor what the deal does. */
+export function parseDealFile(input: JsonInput): DealFile {
+  const file = parseInput(DEAL_FILE, input, "deal");
+  checkEqual("format_version", "format_version", DEAL_FILE_VERSION, file.format_version);
+  return file;
+}
+
+export function computeDealId(deal: Deal): string {
+  return hashParts(DEAL_PREFIX, encodeChecked(DEAL, deal, "deal"));
+}
+
+/** Returns the id of the request that has a result exactly if the deal has committed. */
+export function computeCommitId({ registry_id, deal }: DealFile): string {
+  const body = REQUEST_BODY.encodeValue({
+    format_version: FORMAT_VERSION,
+    signer: { account: LEDGER_ACCOUNT },
+    expires_at_ms: INNER_EXPIRY_MS,
+    nonce: 0,
+    operations: [encodeExtension({ derived: { commit: computeDealId(deal) } })],
+  });
+  return hashParts(REQUEST_NAMESPACE, hexToBytes(registry_id), new Uint8Array(32), body);
+}
+
+/** Returns `file` with the signatures of `signer` on all legs of its account. */
+export async function signDeal(file: DealFile, signer: AccountSigner): Promise<DealFile> {
+  const header = encodeExtension({ leg: computeDealId(file.deal) });
+  const legs = [...file.deal.legs.entries()].filter(([, leg]) => leg.account === signer.account);
+  if (legs.length === 0) throwMalformed("deal.legs", `a leg of account ${signer.account}`);
+  const key = signer.publicKey;
+  const isOwn = (index: number) => legs.some(([ownIndex]) => ownIndex === index);
+  const signatures = file.signatures.filter(
+    (entry) => entry.key !== key || !isOwn(entry.leg_index),
+  );
+  for (const [index, leg] of legs) {
+    const { message, attachSignature } = prepareRequest(signer, file.registry_id, {
+      expires_at_ms: INNER_EXPIRY_MS,
+      nonce: index,
+      operations: [header, ...leg.operations],
+    });
+    const { id, encoding } = attachSignature(await signer.signMessage(message));
+    const signature = encoding.slice(key.length, key.length + 2 * 64);
+    signatures.push({ leg_index: index, key, request_id: id, signature });
+  }
+  signatures.sort(
+    (left, right) => left.leg_index - right.leg_index || (left.key < right.key ? -1 : 1),
+  );
+  return { ...file, signatures };
+}
+
+/** Checks that `holder` can sell the verified `receipt`: it is active, and neither pledged nor locked. */
+export function checkUnencumbered(receipt: Receipt, holder: number): void {
+  checkAccounts(receipt, { holder: U32.parseValue(holder, "holder") });
+  if (receipt.pledgee !== null) {
+    throw new VerifyError("encumbered", `expected no pledgee, got ${receipt.pledgee}`);
+  }
+}
