@@ -39,7 +39,7 @@ Records do not survive a declared loss, and a reset of block time revives deals 
 
 **The system table** is a dense RFC 9162 tree whose leaves link to the next key, so snapshots chunk it like the sites, and one leaf proves absence. Hash buckets were rejected because a sender can grind deal ids into one, and a sparse trie because its chunks have no size bound. Copies share nodes, so a view costs two pointers. One bit for each account keeps a search out of plain transfers.
 
-**Inner requests in the log.** Derived requests depend on the state, so the execution record stores them, and legs too, for one code path. A backfill checks them against the results root. Applying the log derives them again.
+**Inner requests in the log.** Derived requests depend on the state, so the execution record stores them, and legs too, for one code path. A backfill checks them against the results root. Applying the log derives them again. A full block of deals would triple in size and no longer fit a peer message, so a block has at most 1 MiB of them, which is about 3,000 swaps.
 
 ## Cost
 

@@ -9,9 +9,11 @@ use vidalia_types::{
 
 use crate::{error::require, system_table::SystemTable};
 
-/// Most operations of derived requests in one block, beyond which a request that derives more is
-/// rejected. With them, the changes of a block still fit the 20 bits of a cursor.
-const MAX_DERIVED_OPERATIONS: usize = 1 << 16;
+/// Most bytes of the inner requests of one block. With them, its execution record still fits a peer
+/// message beside its batches, and its changes still fit the 20 bits of a cursor.
+const MAX_INNER_BYTES: usize = 1 << 20;
+/// What an encoded `InnerRequest` has beside its body.
+const INNER_OVERHEAD_BYTES: usize = 4 + 32 + 4;
 
 /// The index of a rejected operation, and the reason.
 pub(crate) type Rejection = (usize, Outcome);
@@ -30,7 +32,7 @@ pub(crate) struct InnerResult {
 pub(crate) struct ExtensionSavepoint {
     table: usize,
     inner_count: usize,
-    derived_count: usize,
+    inner_bytes: usize,
 }
 
 #[derive(Default)]
@@ -44,8 +46,8 @@ pub(crate) struct Extensions {
     registry_id: RegistryId,
     /// Those since the last result, in order.
     pub(crate) inner_results: Vec<InnerResult>,
-    /// The operations of the derived requests of the block.
-    derived_count: usize,
+    /// The bytes of all inner requests of the block.
+    inner_bytes: usize,
 }
 
 impl Extensions {
@@ -57,8 +59,7 @@ impl Extensions {
     }
 
     pub(crate) fn begin_block(&mut self, is_active: bool, block: &Block, excluded: &Exclusions) {
-        (self.is_active, self.timestamp_ms, self.derived_count) =
-            (is_active, block.timestamp_ms, 0);
+        (self.is_active, self.timestamp_ms, self.inner_bytes) = (is_active, block.timestamp_ms, 0);
         self.height = block.height;
         self.exclusions.clone_from(excluded);
         self.inner_results.clear();
@@ -82,6 +83,7 @@ impl Extensions {
             first_receipt: ids.0,
             first_account: ids.1,
         };
+        self.inner_bytes += INNER_OVERHEAD_BYTES + body.len();
         self.inner_results.push(InnerResult { key, body, result });
     }
 
@@ -92,19 +94,18 @@ impl Extensions {
         cause: Cause,
         operations: Vec<Operation>,
     ) {
-        self.derived_count += operations.len();
         let body = build_inner_body(signer, 0, &Extension::Derived(cause), operations);
         self.push_inner_result(DERIVED_KEY, encode(&body), FirstIds::default());
     }
 
-    pub(crate) fn get_derived_count(&self) -> usize {
-        self.derived_count
+    pub(crate) fn get_inner_bytes(&self) -> usize {
+        self.inner_bytes
     }
 
-    /// Checks the block's limit if operations have been derived since their count was `previous`.
-    pub(crate) fn check_derived_count(&self, previous: usize) -> Result<(), Rejection> {
+    /// Checks the block's limit if inner requests have been added since they had `previous` bytes.
+    pub(crate) fn check_inner_bytes(&self, previous: usize) -> Result<(), Rejection> {
         require(
-            self.derived_count <= previous.max(MAX_DERIVED_OPERATIONS),
+            self.inner_bytes <= previous.max(MAX_INNER_BYTES),
             (0, Outcome::QuotaExceeded),
         )
     }
@@ -114,13 +115,13 @@ impl Extensions {
         ExtensionSavepoint {
             table: self.table.create_savepoint(),
             inner_count: self.inner_results.len(),
-            derived_count: self.derived_count,
+            inner_bytes: self.inner_bytes,
         }
     }
 
     pub(crate) fn roll_back(&mut self, savepoint: ExtensionSavepoint) {
         self.table.roll_back(savepoint.table);
         self.inner_results.truncate(savepoint.inner_count);
-        self.derived_count = savepoint.derived_count;
+        self.inner_bytes = savepoint.inner_bytes;
     }
 }

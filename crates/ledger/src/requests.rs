@@ -60,12 +60,12 @@ impl Tables {
             (1..=MAX_OPERATIONS).contains(&operations.len()) && rotations.count() <= 1,
             (0, Outcome::InvalidOperation),
         )?;
-        let derived_count = self.extensions.get_derived_count();
+        let inner_bytes = self.extensions.get_inner_bytes();
         match self.apply_deal_request((signer, key), operations) {
             Some(result) => result?,
             None => self.apply_signed_operations((signer, key), operations, has_committed)?,
         }
-        self.extensions.check_derived_count(derived_count)
+        self.extensions.check_inner_bytes(inner_bytes)
     }
 
     /// Applies a request that the log records as committed.

@@ -90,7 +90,7 @@ impl SiteTable for Tables {
         self.finish_key_change(warehouse);
         let cause = Cause::SiteKeys(
             self.extensions.height,
-            self.extensions.get_derived_count() as u32,
+            self.extensions.get_inner_bytes() as u32,
         );
         let rotation = Operation::RotateKey { key, recovery_key };
         (self.extensions).push_derived_result(warehouse, cause, vec![rotation]);

@@ -28,8 +28,8 @@ pub enum Cause {
     Unlock(DealId),
     /// The preceding request or leg transfers or pledges receipts that it has created.
     Parts(Option<DealId>),
-    /// A quorum has replaced the keys of a warehouse. The height and the number of earlier derived
-    /// operations in the block make the request unique.
+    /// A quorum has replaced the keys of a warehouse. The height and the bytes of earlier inner
+    /// requests in the block make the request unique.
     SiteKeys(Height, u32),
 }
 

@@ -381,6 +381,25 @@ fn bound_the_locks_and_the_withdrawals_of_each_account() {
 }
 
 #[test]
+fn keep_the_inner_requests_of_a_block_within_1_mib() {
+    let mut harness = Harness::new(8);
+    let requests = Vec::from_iter((0..40).map(|version| {
+        let mut operations = vec![Extension::Reference("x".repeat(128)).to_operation(); 253];
+        operations.push(build_transfer(1, version, 1));
+        let deal = harness.draft_deal(&[], &[(1, &operations)]);
+        let submission = Extension::SubmitDeal(harness.sign_deal(&deal, &[1]));
+        harness.build_request(1, vec![submission.to_operation()])
+    }));
+    let record = harness.execute_block(&requests);
+    let byte_count = encode(record.details.get_inner_requests()).len();
+    assert!((1_000_000..=1 << 20).contains(&byte_count), "{byte_count}");
+    assert_eq!(
+        record.outcomes[28..30],
+        [Some(Committed), Some(QuotaExceeded)]
+    );
+}
+
+#[test]
 fn reject_extensions_before_protocol_version_4() {
     let genesis = build_test_genesis(8, 8, 30).with_protocol_version(ProtocolVersion::V3);
     let mut harness = Harness::from_genesis(genesis);
