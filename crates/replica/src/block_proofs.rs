@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use vidalia_ledger::LedgerReader;
 use vidalia_types::{BlsSignature, Height, Now, ReceiptId, limits::FORMAT_VERSION};
-use vidalia_verify::BlockProof;
+use vidalia_verify::{BlockProof, ProofPage};
 
 use crate::{
     BlockSelector, Capability, Frontend, ReadError,
@@ -29,6 +30,8 @@ pub struct BlockRead {
     frontend: Frontend,
     ledger: LedgerReader,
     state: Arc<ReadState>,
+    /// The result of `Frontend::prepare_block_read`.
+    pages: Arc<Mutex<Option<Vec<ProofPage>>>>,
 }
 
 impl BlockRead {
@@ -80,15 +83,30 @@ impl Frontend {
         Ok(BlockRead {
             state: self.block_reads.start_read(&ledger, ids, selector),
             frontend: self.clone(),
+            pages: Arc::default(),
             ledger,
         })
     }
 
-    /// Returns the proof of `read`, or `ReadError::NoSignedBlock` before it is ready. It reads terms
-    /// from the disk.
+    /// Proves the receipts of `read`, whose progress is not `Waiting`. It reads from the disk, and may
+    /// wait for the block in execution, so a driver calls it while the block is still unsigned.
+    pub fn prepare_block_read(&self, read: &BlockRead) -> Result<(), ReadError> {
+        let pin = read.state.pin.get().and_then(Option::as_ref);
+        let pages = self.prove_pin(read, pin.ok_or(ReadError::NoSignedBlock)?)?;
+        *read.pages.lock() = Some(pages);
+        Ok(())
+    }
+
+    fn prove_pin(&self, read: &BlockRead, pin: &Pin) -> Result<Vec<ProofPage>, ReadError> {
+        self.report_corruption(read.ledger.prove_pinned_receipts(&pin.receipts))
+    }
+
+    /// Returns the proof of `read`, or `ReadError::NoSignedBlock` before it is ready. It blocks only
+    /// without an earlier `prepare_block_read`.
     pub fn finish_block_read(&self, read: &BlockRead) -> Result<BlockProof, ReadError> {
         let (pin, signature) = (read.find_signed_pin()).map_err(|_| ReadError::NoSignedBlock)?;
-        let pages = self.report_corruption(read.ledger.prove_pinned_receipts(&pin.receipts))?;
+        let pages = read.pages.lock().take();
+        let pages = pages.map_or_else(|| self.prove_pin(read, pin), Ok)?;
         Ok(BlockProof {
             format_version: FORMAT_VERSION,
             block: pin.receipts.block,

@@ -1,7 +1,7 @@
 //! Block proofs from the operator's own state.
 
 use tokio::time::Instant;
-use vidalia_replica::{BlockRead, BlockReadProgress, BlockSelector, ReadError};
+use vidalia_replica::{BlockRead, BlockReadProgress, BlockSelector};
 use vidalia_types::ReceiptId;
 use vidalia_verify::BlockProof;
 
@@ -43,14 +43,16 @@ impl ApiState {
         AdmittedRead(read, _reservation): AdmittedRead,
         deadline: Instant,
     ) -> ApiResult<BlockProof> {
-        self.waiters.wait_for_block_read(&read, deadline).await;
-        if read.get_progress() != BlockReadProgress::Ready {
-            return Err(ReadError::NoSignedBlock.into());
-        }
+        let is_pinned = |progress| progress != BlockReadProgress::Waiting;
+        (self.waiters.wait_for_block_read(&read, is_pinned, deadline)).await;
+        let pinned = read.clone();
         (self.run_read(0, move |api| {
-            Ok(api.core.frontend.finish_block_read(&read)?)
+            Ok(api.core.frontend.prepare_block_read(&pinned)?)
         }))
-        .await
+        .await?;
+        let is_ready = |progress| progress == BlockReadProgress::Ready;
+        (self.waiters.wait_for_block_read(&read, is_ready, deadline)).await;
+        Ok(self.core.frontend.finish_block_read(&read)?)
     }
 }
 

@@ -18,9 +18,12 @@ const SIGNATURE_DELAY: Duration = Duration::from_millis(300);
 /// Execution sends no notification, so the task also looks for results at this interval.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(150);
 
+/// Returns whether a wait ends at this progress.
+type ProgressCheck = fn(BlockReadProgress) -> bool;
+
 enum Waiter {
     Request(RequestId, oneshot::Sender<Box<Acknowledgment>>),
-    Read(BlockRead, oneshot::Sender<()>),
+    Read(BlockRead, ProgressCheck, oneshot::Sender<()>),
 }
 
 impl Waiter {
@@ -29,7 +32,7 @@ impl Waiter {
     fn try_wake(self, frontend: &Frontend) -> Option<(Self, Option<Height>)> {
         match self {
             Self::Request(_, sender) if sender.is_closed() => None,
-            Self::Read(_, sender) if sender.is_closed() => None,
+            Self::Read(_, _, sender) if sender.is_closed() => None,
             Self::Request(id, sender) => match frontend.get_acknowledgment(&id) {
                 AcknowledgmentLookup::Ready(acknowledgment) => {
                     sender.send(acknowledgment).ok();
@@ -40,15 +43,15 @@ impl Waiter {
                 }
                 AcknowledgmentLookup::Unknown => Some((Self::Request(id, sender), None)),
             },
-            Self::Read(read, sender) => match read.get_progress() {
-                BlockReadProgress::Ready => {
+            Self::Read(read, is_done, sender) => match read.get_progress() {
+                progress if is_done(progress) => {
                     sender.send(()).ok();
                     None
                 }
                 BlockReadProgress::Unsigned(height) => {
-                    Some((Self::Read(read, sender), Some(height)))
+                    Some((Self::Read(read, is_done, sender), Some(height)))
                 }
-                BlockReadProgress::Waiting => Some((Self::Read(read, sender), None)),
+                _ => Some((Self::Read(read, is_done, sender), None)),
             },
         }
     }
@@ -96,11 +99,21 @@ impl Waiters {
         }
     }
 
-    /// Returns once `read` is ready, at the latest at `deadline`.
-    pub async fn wait_for_block_read(&self, read: &BlockRead, deadline: Instant) {
+    /// Returns once the progress of `read` satisfies `is_done`, at the latest at `deadline`.
+    pub async fn wait_for_block_read(
+        &self,
+        read: &BlockRead,
+        is_done: ProgressCheck,
+        deadline: Instant,
+    ) {
+        if is_done(read.get_progress()) {
+            return;
+        }
         let (sender, receiver) = oneshot::channel();
-        self.added.lock().push(Waiter::Read(read.clone(), sender));
-        if read.get_progress() != BlockReadProgress::Ready {
+        self.added
+            .lock()
+            .push(Waiter::Read(read.clone(), is_done, sender));
+        if !is_done(read.get_progress()) {
             timeout_at(deadline, receiver).await.ok();
         }
     }
