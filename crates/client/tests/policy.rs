@@ -204,6 +204,26 @@ fn prefer_near_operators_and_leave_one_that_fails() {
     assert!(dropped_count <= 2, "{:?}", report.calls);
 }
 
+fn build_nonce_plan() -> Plan {
+    Plan {
+        prefers_mirrors: true,
+        ..build_plan(Traffic::Write, 0)
+    }
+}
+
+#[test]
+fn send_first_nonce_to_three_operators_and_first_write_to_one() {
+    let count_calls = |plan| {
+        run_exchanges(Pool::new(10, 64, 1), &[plan], &answer_by_region)
+            .calls
+            .len()
+    };
+    assert_eq!(
+        [build_nonce_plan(), build_plan(Traffic::Write, 0)].map(count_calls),
+        [3, 1]
+    );
+}
+
 /// Operators below `frozen_count` are silent. The others send nothing before `Plan::ready_at_ms`.
 fn build_waiting_model(frozen_count: usize) -> impl Fn(usize, u64, Plan) -> Vec<(u64, Event)> {
     move |operator, now_ms, plan| {
@@ -736,7 +756,8 @@ fn match_shared_vectors() {
         record_skipping_scenario(),
         record_connecting_scenario(),
         record_queue_scenario(),
-        record_scenario(10, 40, &build_regional_plans(), 0, &answer_by_region)
+        record_scenario(10, 40, &build_regional_plans(), 0, &answer_by_region),
+        record_scenario(10, 40, &[build_nonce_plan()], 0, &answer_by_region)
     ]);
     let path = concat!(
         env!("CARGO_MANIFEST_DIR"),

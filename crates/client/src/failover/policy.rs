@@ -122,7 +122,8 @@ impl Attempts {
         (self.queue_sequence).get_or_insert_with(|| pool.write_queue.allocate_sequence());
         let previous_count = self.calls.len();
         let is_cold = self.tried.is_empty()
-            && self.plan.traffic != Traffic::Write
+            // A read with a nonce counts as a write, but its copies change nothing.
+            && (self.plan.traffic != Traffic::Write || self.plan.prefers_mirrors)
             && self.plan.first_operator.is_none()
             && pool.is_cold(now_ms)
             && self.list_mirrors(pool, now_ms).is_empty();

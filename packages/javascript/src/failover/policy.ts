@@ -67,7 +67,7 @@ export class Attempts {
     const previous = [...this.#calls];
     const isCold =
       this.#tried.size === 0 &&
-      plan.traffic !== "write" &&
+      (plan.traffic !== "write" || plan.prefersMirrors) &&
       plan.firstOperator === undefined &&
       pool.isCold(nowMs) &&
       this.#listMirrors(nowMs).length === 0;

@@ -68,7 +68,8 @@ class Attempts:
         pool, plan, previous = self._pool, self._plan, list(self._calls.values())
         self._queue_sequence = self._queue_sequence or pool.write_queue.allocate_sequence()
         missing_count = self._count_missing_calls()
-        is_first_read = not self._tried and plan.traffic != "write" and plan.first_operator is None
+        is_read = plan.traffic != "write" or plan.prefers_mirrors
+        is_first_read = not self._tried and is_read and plan.first_operator is None
         if is_first_read and pool.is_cold(now_ms) and not self._list_mirrors(now_ms):
             start_at_ms = plan.ready_at_ms - pool.get_timeout_ms(plan.traffic, "head")
             if not pool.has_operator_calls():
