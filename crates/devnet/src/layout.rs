@@ -267,7 +267,18 @@ fn create_cluster(plan: &ClusterPlan, progress: &Progress) -> Result<()> {
 
 /// Puts every file of `source` into each of `targets`.
 fn distribute_files(source: &Path, targets: &[PathBuf], progress: &Progress) -> Result<()> {
-    let files = fs::read_dir(source)?.collect::<Result<Vec<_>, _>>()?;
+    let entries = fs::read_dir(source)?.collect::<Result<Vec<_>, _>>()?;
+    let (directories, files): (Vec<_>, Vec<_>) =
+        entries.into_iter().partition(|entry| entry.path().is_dir());
+    for directory in directories {
+        let targets = Vec::from_iter(
+            targets
+                .iter()
+                .map(|target| target.join(directory.file_name())),
+        );
+        targets.iter().try_for_each(fs::create_dir)?;
+        distribute_files(&directory.path(), &targets, progress)?;
+    }
     let state_bytes = files
         .iter()
         .map(|file| Ok(file.metadata()?.len()))

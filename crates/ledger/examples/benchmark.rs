@@ -38,6 +38,9 @@ struct Options {
     genesis: bool,
     #[arg(long, default_value_t = 1_000_000)]
     receipts: u64,
+    /// As for `vidalia devnet`. A tenth of the transfers is then of old receipts.
+    #[arg(long)]
+    active_receipts: Option<u64>,
     #[arg(long, default_value_t = 25_000)]
     accounts: u32,
     #[arg(long, default_value_t = 470)]
@@ -55,7 +58,7 @@ struct Options {
 /// Generates valid transfers without reading the ledger, which would warm its cache lines.
 struct TransferGenerator {
     rng: ChaCha8Rng,
-    receipt_count: u64,
+    test_state: TestState,
     keys: Vec<PublicKey>,
     versions: HashMap<u32, u32>,
 }
@@ -63,11 +66,17 @@ struct TransferGenerator {
 impl TransferGenerator {
     /// A skewed receipt has a rank with probability proportional to `1 / rank`, at a scattered id.
     fn choose_receipt(&mut self, is_skewed: bool) -> u64 {
-        if !is_skewed {
-            return self.rng.random_range(0..self.receipt_count);
-        }
-        let rank = (self.receipt_count as f64).powf(self.rng.random()) as u64;
-        rank * 2_654_435_761 % self.receipt_count
+        let (first_recent, stride) = (
+            self.test_state.get_first_recent_id(),
+            self.test_state.get_old_stride(),
+        );
+        let old_count = first_recent.div_ceil(stride);
+        let count = old_count + self.test_state.receipt_count - first_recent;
+        let position = match is_skewed {
+            true => (count as f64).powf(self.rng.random()) as u64 * 2_654_435_761 % count,
+            false => self.rng.random_range(0..count),
+        };
+        (position.checked_sub(old_count)).map_or(position * stride, |offset| first_recent + offset)
     }
 
     fn generate_request(&mut self, now_ms: u64, is_skewed: bool) -> Vec<u8> {
@@ -213,12 +222,35 @@ fn time_listings(options: &Options, reader: &LedgerReader) {
             .expect("the account exists");
     });
     time_query("100 receipts of a site, from a serial", || {
-        let first = reader.find_issued_receipt(SiteId(0), rng.random_range(0..options.receipts));
-        let first = first.expect("every test receipt is issued");
+        let first =
+            reader.find_issued_receipts(SiteId(0), rng.random_range(0..options.receipts), 1);
+        let first = first.expect("the files are intact")[0];
         reader
             .list_site_receipts(SiteId(0), first, 100)
             .expect("site 0 exists");
     });
+}
+
+fn read_written_bytes() -> Option<u64> {
+    let counters = std::fs::read_to_string("/proc/self/io").ok()?;
+    let count = counters
+        .lines()
+        .find_map(|line| line.strip_prefix("wchar: "));
+    count?.parse().ok()
+}
+
+/// Writes the snapshot of the last of `checkpoints`, and returns that.
+fn time_snapshot(
+    reader: &LedgerReader,
+    checkpoints: &[Checkpoint],
+) -> Result<Checkpoint, Box<dyn Error>> {
+    let checkpoint = *checkpoints.last().ok_or("a period needs 20 blocks")?;
+    let initial_bytes = read_written_bytes();
+    run_timed("snapshot", || reader.write_snapshot(&checkpoint))?;
+    if let Some((before, after)) = initial_bytes.zip(read_written_bytes()) {
+        println!("  written: {} kB", (after - before) / 1_000);
+    }
+    Ok(checkpoint)
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -228,6 +260,10 @@ fn main() -> Result<(), Box<dyn Error>> {
         .with_protocol_version(ProtocolVersion(options.protocol_version));
     genesis.parameters.max_requests_per_second =
         options.block_size as u64 * 1_000 / BLOCK_INTERVAL_MS;
+    genesis.parameters.receipt_capacity = genesis.parameters.receipt_capacity.max(options.receipts);
+    let test_state = genesis.test_state.as_mut().ok_or("no test state")?;
+    test_state.active_receipt_count = options.active_receipts;
+    let test_state = *test_state;
     let context = LedgerContext {
         genesis: Arc::new(genesis),
         data: directory.clone(),
@@ -245,12 +281,14 @@ fn main() -> Result<(), Box<dyn Error>> {
     let accounts = (0..).map_while(|id| reader.get_account(AccountId(id)));
     let mut generator = TransferGenerator {
         rng: ChaCha8Rng::seed_from_u64(0),
-        receipt_count: options.receipts,
+        test_state,
         keys: accounts.map(|account| account.key).collect(),
         versions: HashMap::new(),
     };
-    time_execution(&options, &mut ledger, &mut generator, true);
-    time_execution(&options, &mut ledger, &mut generator, false);
+    let (checkpoints, _) = time_execution(&options, &mut ledger, &mut generator, true);
+    time_snapshot(&reader, &checkpoints)?;
+    let (checkpoints, _) = time_execution(&options, &mut ledger, &mut generator, false);
+    time_snapshot(&reader, &checkpoints)?;
     run_timed("holdings index, which the next transfers maintain", || {
         reader.prepare_holdings()
     });
@@ -258,8 +296,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     drop(generator);
     time_listings(&options, &reader);
     time_proofs(&options, &reader, &checkpoints, &request_ids);
-    let checkpoint = checkpoints.last().ok_or("a period needs 20 blocks")?;
-    run_timed("snapshot", || reader.write_snapshot(checkpoint))?;
+    let checkpoint = time_snapshot(&reader, &checkpoints)?;
     drop((reader, ledger));
     let loaded = run_timed("load with a full window", || Ledger::load(&context))?;
     assert_eq!(

@@ -6,8 +6,8 @@ use std::{
     sync::Arc,
 };
 
-use vidalia_merkle::{LogView, PinnedRecord};
-use vidalia_types::{BlockDigest, Receipt, ReceiptId, Site, StateSummary};
+use vidalia_merkle::{LogView, Subtree};
+use vidalia_types::{BlockDigest, Hash, Receipt, ReceiptId, Site, StateSummary};
 use vidalia_verify::ProofPage;
 
 use crate::{
@@ -19,7 +19,8 @@ use crate::{
 pub struct PinnedReceipts {
     pub block: BlockDigest,
     pub state: StateSummary,
-    receipts: Vec<(ReceiptId, PinnedRecord<ReceiptRecord>)>,
+    /// Each with the path of its subtree.
+    receipts: Vec<(ReceiptId, Subtree<ReceiptRecord>, Vec<Hash>)>,
     terms: LogView,
     sites: Arc<SiteList>,
 }
@@ -50,8 +51,8 @@ impl LedgerReader {
             tables.sites.get_head(),
         ];
         let pin_receipt = |id: &ReceiptId| {
-            let record = tables.receipts.pin_record(usize::try_from(id.0).ok()?)?;
-            Some((*id, record))
+            let (subtree, path) = tables.receipts.pin_record(usize::try_from(id.0).ok()?)?;
+            Some((*id, subtree, path))
         };
         (heads == [state.receipts, state.terms, state.sites]).then(|| PinnedReceipts {
             block,
@@ -65,7 +66,7 @@ impl LedgerReader {
     /// Proves `pinned` with its terms and sites, and checks the result against the state. There is no
     /// page without a receipt.
     pub fn prove_pinned_receipts(&self, pinned: &PinnedReceipts) -> LedgerResult<Vec<ProofPage>> {
-        let Some((first_id, _)) = pinned.receipts.first() else {
+        let Some((first_id, ..)) = pinned.receipts.first() else {
             return Ok(Vec::new());
         };
         let build_error = |id: ReceiptId| LedgerError::CorruptMemory {
@@ -76,8 +77,9 @@ impl LedgerReader {
         let site_levels =
             (self.shared.block_proofs).get_site_levels(&pinned.sites, state.sites.root);
         let (mut receipts, mut terms, mut sites) = Default::default();
-        for (id, record) in &pinned.receipts {
-            let (record, path) = record.prove_record();
+        for (id, subtree, upper_path) in &pinned.receipts {
+            let (record, mut path) = self.shared.prove_subtree(subtree, id.0)?;
+            path.extend(upper_path);
             let receipt: Receipt = record.to_receipt(*id);
             let site = (pinned.sites.sites.get(receipt.site.0 as usize))
                 .filter(|_| u64::from(receipt.terms_index) < state.terms.size)

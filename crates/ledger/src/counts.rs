@@ -75,15 +75,15 @@ fn visit_counts(record: &ReceiptRecord, mut visit: impl FnMut(AccountId, usize))
 }
 
 /// Counts `receipts`. They may be unverified, so an account past `account_count` is no error.
-pub(crate) fn build_counts_tree(account_count: usize, receipts: &[ReceiptRecord]) -> CountsTree {
+pub(crate) fn build_counts_tree(account_count: usize, receipts: &ReceiptTree) -> CountsTree {
     CountsTree::build(account_count.div_ceil(ACCOUNTS_PER_COUNTS_LEAF), |values| {
-        for record in receipts {
+        receipts.visit_records(0..usize::MAX, |_, record| {
             visit_counts(record, |account, index| {
                 if let Some(counts) = values.get_mut(account.0 as usize) {
                     counts[index] += 1;
                 }
             });
-        }
+        });
     })
 }
 
@@ -115,7 +115,7 @@ impl PendingCounts {
             previous
                 .into_iter()
                 .for_each(|previous| add_changes(previous, -1));
-            add_changes(&receipts.get_records()[index], 1);
+            add_changes(receipts.get_changed_record(index), 1);
         }
     }
 

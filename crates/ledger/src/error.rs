@@ -55,6 +55,11 @@ pub enum LedgerError {
     /// State sync repairs this.
     #[error("the stored terms near index {index} are missing or do not match the state root")]
     CorruptTerms { index: u64 },
+    /// Peers repair this.
+    #[error(
+        "the stored retired receipts near index {index} are missing or do not match the state root"
+    )]
+    CorruptRetired { index: u64 },
     #[error("the {table} near index {index} in memory do not match the state root")]
     CorruptMemory { table: &'static str, index: u64 },
 }
@@ -67,6 +72,7 @@ impl LedgerError {
             Self::InvalidSnapshot { .. }
             | Self::InvalidLog { .. }
             | Self::CorruptTerms { .. }
+            | Self::CorruptRetired { .. }
             | Self::CorruptMemory { .. } => true,
             _ => false,
         }

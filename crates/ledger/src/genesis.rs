@@ -4,8 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use vidalia_governance::{Governance, SiteTable};
 use vidalia_merkle::{
-    Frontier, Levels, LogTree, Record, RecordTree, UndoValue, hash_groups, hash_leaves,
-    try_map_tasks,
+    CHUNK_LEVEL, Frontier, Levels, LogTree, RecordTree, hash_groups, hash_leaves, try_map_tasks,
 };
 use vidalia_storage::{SEGMENT_TERMS, TermsChunk, TermsStore, write_terms_segment};
 use vidalia_types::{
@@ -15,7 +14,8 @@ use vidalia_types::{
 use crate::{
     Ledger, LedgerContext, LedgerError, LedgerResult,
     error::require,
-    records::{AccountRecord, ReceiptRecord},
+    records::{AccountRecord, ReceiptRecord, ReceiptTree},
+    retired::{Summaries, load_receipts, place_chunk},
     snapshot::SnapshotWriter,
     state::{GovernanceTree, StateParts, SystemState},
     tables::Tables,
@@ -23,8 +23,7 @@ use crate::{
     window::ResultWindow,
 };
 
-/// Tasks of about 10 ms: `2^15` receipts, or `2^9` accounts.
-const RECEIPT_TASK_LEVEL: u32 = 15;
+/// Tasks of about 10 ms.
 const ACCOUNT_TASK_LEVEL: u32 = 9;
 
 /// The records with which a registry starts. Receipt `i` has the terms at index `i`. The methods
@@ -67,7 +66,10 @@ fn build_tables(genesis: &Arc<Genesis>) -> LedgerResult<Tables> {
         RecordTree::build(0, genesis.sites.len(), ACCOUNT_TASK_LEVEL, |_, _| {
             LedgerResult::Ok(())
         })?,
-        RecordTree::build(0, 0, RECEIPT_TASK_LEVEL, |_, _| LedgerResult::Ok(()))?,
+        (
+            RecordTree::build(0, 0, CHUNK_LEVEL, |_, _| LedgerResult::Ok(()))?,
+            Summaries::new(),
+        ),
     );
     for (index, site) in genesis.sites.iter().enumerate() {
         (tables.add_site(site)).map_err(|outcome| LedgerError::GenesisSite { index, outcome })?;
@@ -110,35 +112,45 @@ pub fn write_generated_state(
     })?;
     let terms_levels = Levels::new(TERMS_GROUP_LEVEL, &groups.concat(), receipt_count as usize);
     let terms_store = TermsStore::open(context.bulk.clone())?;
-    let build_account =
-        |index| AccountRecord::new(records.build_account_key(AccountId(index as u32)), None);
-    let build_receipt =
-        |index| ReceiptRecord::from_receipt(&records.build_receipt(ReceiptId(index)));
-    let account_count = records.get_account_count().into();
     let tables = Tables::new(
         context.genesis.clone(),
         open_terms_tree(&terms_store.get_reader(), terms_levels, receipt_count)?,
         records.build_sites(),
-        build_tree(records, account_count, ACCOUNT_TASK_LEVEL, build_account)?,
-        build_tree(records, receipt_count, RECEIPT_TASK_LEVEL, build_receipt)?,
+        build_accounts(records)?,
+        build_receipts(context, records)?,
     );
     write_snapshot(context, system, tables, terms_store)
 }
 
-fn build_tree<R: Record, U: UndoValue<R>>(
-    source: &impl GenesisRecords,
-    record_count: u64,
-    task_level: u32,
-    build_record: impl Fn(u64) -> R + Sync,
-) -> LedgerResult<RecordTree<R, U>> {
-    let record_count = record_count as usize;
-    RecordTree::build(record_count, record_count, task_level, |task, records| {
-        for (record, index) in records.iter_mut().zip((task as u64) << task_level..) {
-            *record = build_record(index);
+fn build_accounts(source: &impl GenesisRecords) -> LedgerResult<RecordTree<AccountRecord>> {
+    let count = source.get_account_count() as usize;
+    RecordTree::build(count, count, ACCOUNT_TASK_LEVEL, |task, records| {
+        for (record, id) in records
+            .iter_mut()
+            .zip((task as u32) << ACCOUNT_TASK_LEVEL..)
+        {
+            *record = AccountRecord::new(source.build_account_key(AccountId(id)), None);
         }
         source.add_progress(records.len());
         Ok(())
     })
+}
+
+fn build_receipts(
+    context: &LedgerContext,
+    source: &impl GenesisRecords,
+) -> LedgerResult<(ReceiptTree, Summaries)> {
+    let (data, count) = (&*context.data, source.get_receipt_count() as usize);
+    let mut receipts = load_receipts(data, (count, count), |chunk_index, destination| {
+        let ids = ((chunk_index as u64) << CHUNK_LEVEL..).take(destination.len());
+        let records =
+            ids.map(|id| ReceiptRecord::from_receipt(&source.build_receipt(ReceiptId(id))));
+        source.add_progress(destination.len());
+        place_chunk(data, (chunk_index, None), records.collect(), destination)
+    })?;
+    receipts.tree.halve_level_limit();
+    receipts.tree.commit();
+    Ok((receipts.tree, receipts.summaries))
 }
 
 fn write_snapshot(
@@ -153,6 +165,7 @@ fn write_snapshot(
         tables,
         window,
         terms_store,
+        missing_chunks: Default::default(),
     };
     let ledger = Ledger::from_parts(context, parts, Default::default());
     SnapshotWriter::new(ledger.shared.clone(), ledger.create_view().into(), None, 0)?

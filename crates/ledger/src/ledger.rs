@@ -16,6 +16,7 @@ use crate::{
     LedgerError, LedgerReader, LedgerResult,
     counts::{CountsView, PendingCounts, build_counts_tree},
     execution::Execution,
+    retired::RetiredFiles,
     shared_state::{LedgerContext, SharedState},
     signer_keys::SignerKeys,
     state::{StateParts, SystemState},
@@ -58,13 +59,14 @@ impl Ledger {
             mut tables,
             window,
             terms_store,
+            missing_chunks,
         } = parts;
         tables.rules = *system.governance.state.get_rules();
-        let receipts = tables.receipts.get_records();
+        let receipts = &tables.receipts;
         let (counts, ()) = join_tasks(
-            receipts.len() >= MIN_PARALLEL_RECEIPTS,
+            receipts.get_record_count() >= MIN_PARALLEL_RECEIPTS,
             || build_counts_tree(summary.accounts.size as usize, receipts),
-            || tables.site_index.update(receipts),
+            || tables.site_index.update(receipts, &tables.summaries),
         );
         let ledger = Self {
             summary,
@@ -80,6 +82,10 @@ impl Ledger {
                 views: Mutex::default(),
                 block_proofs: Default::default(),
                 terms: terms_store.get_reader(),
+                retired: RetiredFiles {
+                    damaged: Mutex::new(missing_chunks),
+                    ..RetiredFiles::default()
+                },
                 holdings_once: Once::new(),
             }),
             working_governance: Governance::clone(&system.governance.state),

@@ -31,6 +31,7 @@ mod quotas;
 mod reader;
 mod records;
 mod requests;
+mod retired;
 mod seen_ids;
 mod shared_state;
 mod signer_keys;

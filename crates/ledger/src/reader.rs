@@ -47,7 +47,8 @@ impl LedgerReader {
         let index = usize::try_from(id.0).unwrap_or(usize::MAX);
         let page = (self.shared.tables.read().receipts).copy_page(&view.receipts, index);
         let page = page.ok_or(LedgerError::UnknownReceipt(id))?;
-        let (record, receipt_path) = prove_record(&page, "receipts", id.0)?;
+        let (record, mut receipt_path) = self.shared.prove_subtree(&page.subtree, id.0)?;
+        page.append_upper_path(&mut receipt_path);
         let receipt = record.to_receipt(id);
         let group = TermsGroup::read(&self.shared, &view.terms, receipt.terms_index)?;
         Ok(ReceiptProof {
@@ -178,13 +179,25 @@ impl LedgerReader {
         self.shared.terms.clone()
     }
 
-    pub fn get_receipt(&self, id: ReceiptId) -> Option<Receipt> {
-        self.shared.tables.read().get_receipt(id)
+    pub fn has_receipt(&self, id: ReceiptId) -> bool {
+        id < self.shared.tables.read().get_next_receipt_id()
     }
 
-    /// Like `get_receipt`, but returns `None` instead of waiting for execution.
+    /// Returns the latest record of receipt `id`, which may be read from disk if it is retired.
+    pub fn get_receipt(&self, id: ReceiptId) -> LedgerResult<Option<Receipt>> {
+        let index = id.0.min(u32::MAX.into()) as usize;
+        let records = self.shared.read_receipts(index..index + 1)?;
+        Ok(records.first().map(|record| record.to_receipt(id)))
+    }
+
+    /// Like `get_receipt`, but returns `None` instead of waiting for execution or the disk.
     pub fn try_get_receipt(&self, id: ReceiptId) -> Option<Receipt> {
-        self.shared.tables.try_read()?.get_receipt(id)
+        let receipts = &self.shared.tables.try_read()?.receipts;
+        Some(
+            receipts
+                .get_record(usize::try_from(id.0).ok()?)?
+                .to_receipt(id),
+        )
     }
 
     pub fn get_account(&self, id: AccountId) -> Option<Account> {

@@ -27,6 +27,11 @@ pub(crate) struct ReceiptRecord {
 
 impl ReceiptRecord {
     #[inline]
+    pub(crate) fn is_active(&self) -> bool {
+        self.status == ReceiptStatus::Active as u8
+    }
+
+    #[inline]
     pub(crate) fn from_receipt(receipt: &Receipt) -> Self {
         Self {
             holder: receipt.holder.0.into(),

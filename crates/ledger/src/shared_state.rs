@@ -8,6 +8,7 @@ use vidalia_types::Genesis;
 
 use crate::{
     counts::CountsTree,
+    retired::RetiredFiles,
     signer_keys::SignerKeys,
     tables::Tables,
     views::{BlockProofState, ViewList},
@@ -18,7 +19,7 @@ use crate::{
 #[derive(Clone)]
 pub struct LedgerContext {
     pub genesis: Arc<Genesis>,
-    /// Holds the snapshots.
+    /// Holds the snapshots and the retired receipts.
     pub data: Arc<dyn FileSystem>,
     /// Holds the terms.
     pub bulk: Arc<dyn FileSystem>,
@@ -34,6 +35,7 @@ pub(crate) struct SharedState {
     pub(crate) views: Mutex<ViewList>,
     pub(crate) block_proofs: BlockProofState,
     pub(crate) terms: TermsReader,
+    pub(crate) retired: RetiredFiles,
     /// Runs the build of the holdings index.
     pub(crate) holdings_once: Once,
 }

@@ -2,13 +2,14 @@
 //!
 //! An *issue* is an issued receipt and all parts that stem from it; they share one terms index.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
+use vidalia_merkle::CHUNK_LENGTH;
 use vidalia_types::{
     Mass, Outcome, Receipt, ReceiptId, ReceiptStatus, Site, Unit, limits::MAX_SPLIT_PARTS,
 };
 
-use crate::{error::require, records::ReceiptRecord};
+use crate::{error::require, records::ReceiptTree, retired::Summaries};
 
 /// Number of parts of one issue that may have any quantity.
 const UNRESTRICTED_PART_COUNT: u64 = MAX_SPLIT_PARTS as u64;
@@ -27,7 +28,8 @@ pub(crate) struct SplitIssue {
     part_count: u64,
 }
 
-/// The issues that have been split, by terms index. It is a function of the receipts.
+/// The issues that have been split, by terms index. For an issue with an active receipt it is a
+/// function of the receipts; any other entry is never read.
 #[derive(Default)]
 pub(crate) struct SplitIndex {
     issues: BTreeMap<u32, SplitIssue>,
@@ -36,36 +38,67 @@ pub(crate) struct SplitIndex {
 }
 
 impl SplitIndex {
-    /// Also calls `visit_receipt` with each receipt and whether it is a part, which saves a pass.
+    /// Also calls `visit_receipt` with each receipt in memory and, if that is active, whether it is a
+    /// part. That saves a pass.
     pub(crate) fn from_receipts(
-        records: &[ReceiptRecord],
+        receipts: &ReceiptTree,
+        summaries: &Summaries,
         mut visit_receipt: impl FnMut(&Receipt, bool),
     ) -> Self {
-        let (mut index, mut issued_count) = (Self::default(), 0);
-        for (record, id) in records.iter().zip((0..).map(ReceiptId)) {
-            let receipt = record.to_receipt(id);
-            let is_part = receipt.terms_index < issued_count;
-            visit_receipt(&receipt, is_part);
-            if is_part {
-                index.edit_issue(&receipt).part_count += 1;
-                continue;
+        let (mut index, mut issued_count) = (Self::default(), 0u32);
+        for start in (0..receipts.get_record_count()).step_by(CHUNK_LENGTH) {
+            let summary = summaries.get(&(start / CHUNK_LENGTH));
+            if let Some(summary) = summary {
+                issued_count = issued_count.saturating_add(summary.count_issued_receipts());
+                for split in &summary.splits {
+                    let issue = index.edit_entry(split.terms_index, split.first_quantity);
+                    issue.part_count += u64::from(split.part_count);
+                }
             }
-            issued_count += 1;
-            if receipt.status == ReceiptStatus::Split {
-                index.edit_issue(&receipt);
-            }
+            receipts.visit_records(start..start + CHUNK_LENGTH, |id, record| {
+                let receipt = record.to_receipt(ReceiptId(id as u64));
+                let is_part = summary.map_or(receipt.terms_index < issued_count, |_| {
+                    index.is_part(&receipt)
+                });
+                visit_receipt(&receipt, is_part);
+                if summary.is_none() && is_part {
+                    index.edit_issue(&receipt).part_count += 1;
+                } else if receipt.status == ReceiptStatus::Split {
+                    index.edit_issue(&receipt);
+                }
+                issued_count += u32::from(summary.is_none() && !is_part);
+            });
         }
         index
     }
 
+    /// Removes those of the first `limit` issues in `range` that `is_active` refuses, and returns the
+    /// terms index at which to continue.
+    pub(crate) fn retain_issues(
+        &mut self,
+        range: Range<u32>,
+        limit: usize,
+        is_active: impl Fn(u32) -> bool,
+    ) -> u32 {
+        let next = self.issues.range(range.clone()).nth(limit);
+        let end = next.map_or(range.end, |(index, _)| *index);
+        (self
+            .issues
+            .extract_if(range.start..end, |index, _| !is_active(*index)))
+        .for_each(drop);
+        end
+    }
+
     /// Returns the issue of `receipt`, which is the issued receipt unless the entry exists.
     fn edit_issue(&mut self, receipt: &Receipt) -> &mut SplitIssue {
-        self.issues
-            .entry(receipt.terms_index)
-            .or_insert(SplitIssue {
-                issued_quantity: receipt.quantity,
-                part_count: 0,
-            })
+        self.edit_entry(receipt.terms_index, receipt.quantity)
+    }
+
+    fn edit_entry(&mut self, terms_index: u32, issued_quantity: u64) -> &mut SplitIssue {
+        self.issues.entry(terms_index).or_insert(SplitIssue {
+            issued_quantity,
+            part_count: 0,
+        })
     }
 
     /// Returns whether the active `receipt` stems from a split.

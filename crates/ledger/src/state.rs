@@ -1,6 +1,6 @@
 //! The parts of the state that only execution reads, and the state root.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use vidalia_governance::Governance;
 use vidalia_merkle::{Frontier, compute_head, hash_leaves};
@@ -22,6 +22,8 @@ pub(crate) struct StateParts {
     pub(crate) tables: Tables,
     pub(crate) window: ResultWindow,
     pub(crate) terms_store: TermsStore,
+    /// The pruned chunks of receipts that have no file.
+    pub(crate) missing_chunks: BTreeSet<usize>,
 }
 
 impl StateParts {

@@ -16,6 +16,7 @@ use crate::{
     queries::{Holdings, RecentChanges, SiteIndex},
     quotas::{ActiveIndex, is_within_lifetime_limit},
     records::{AccountRecord, ReceiptTree},
+    retired::Summaries,
     sites::SiteTree,
     splits::SplitIndex,
 };
@@ -36,6 +37,7 @@ pub(crate) struct Tables {
     /// The rules of the block in execution.
     pub(crate) rules: Rules,
     pub(crate) receipts: ReceiptTree,
+    pub(crate) summaries: Summaries,
     pub(crate) accounts: RecordTree<AccountRecord>,
     pub(crate) sites: SiteTree,
     pub(crate) terms: LogTree,
@@ -59,10 +61,10 @@ impl Tables {
         terms: LogTree,
         sites: Vec<Site>,
         accounts: RecordTree<AccountRecord>,
-        receipts: ReceiptTree,
+        (receipts, summaries): (ReceiptTree, Summaries),
     ) -> Self {
         let mut active = ActiveIndex::default();
-        let splits = SplitIndex::from_receipts(receipts.get_records(), |receipt, is_part| {
+        let splits = SplitIndex::from_receipts(&receipts, &summaries, |receipt, is_part| {
             active.add_receipt(receipt, is_part)
         });
         Self {
@@ -72,6 +74,7 @@ impl Tables {
             splits,
             genesis,
             receipts,
+            summaries,
             accounts,
             sites: SiteTree::new(sites),
             terms,
@@ -105,13 +108,15 @@ impl Tables {
         )
     }
 
+    /// Returns receipt `id` if it is active. Whether a retired one is in memory differs between
+    /// operators, so execution must not read any.
     #[inline]
-    pub(crate) fn get_receipt(&self, id: ReceiptId) -> Option<Receipt> {
-        let record = self
-            .receipts
-            .get_records()
-            .get(usize::try_from(id.0).ok()?)?;
-        Some(record.to_receipt(id))
+    pub(crate) fn get_active_receipt(&self, id: ReceiptId) -> Result<Receipt, Outcome> {
+        require(id < self.get_next_receipt_id(), Outcome::UnknownReceipt)?;
+        (self.receipts.get_record(id.0 as usize))
+            .filter(|record| record.is_active())
+            .map(|record| record.to_receipt(id))
+            .ok_or(Outcome::ReceiptRetired)
     }
 
     #[inline]
@@ -126,7 +131,7 @@ impl Tables {
 
     #[inline]
     pub(crate) fn get_next_receipt_id(&self) -> ReceiptId {
-        ReceiptId(self.receipts.get_records().len() as u64)
+        ReceiptId(self.receipts.get_record_count() as u64)
     }
 
     #[inline]
@@ -194,7 +199,7 @@ impl Tables {
 
     /// Updates all trees, and returns the terms that the caller must store.
     pub(crate) fn commit(&mut self) -> Vec<Terms> {
-        self.site_index.update(self.receipts.get_records());
+        self.site_index.update(&self.receipts, &self.summaries);
         self.holdings.update(&self.receipts);
         self.receipts.commit();
         self.accounts.commit();

@@ -1,8 +1,8 @@
 //! A growable array that uses huge pages and is not copied once it is large.
 
-use std::ops::{Deref, DerefMut};
+use std::ops::{Deref, DerefMut, Range};
 
-use memmap2::{MmapMut, MmapOptions, RemapOptions};
+use memmap2::{Advice, MmapMut, MmapOptions, RemapOptions, UncheckedAdvice};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
@@ -54,6 +54,16 @@ impl<T: FromBytes + IntoBytes + Immutable + Copy> LargeArray<T> {
         self[index] = item;
     }
 
+    /// Returns the memory of the items in `range` to the operating system. Their values are lost.
+    pub(crate) fn release_memory(&mut self, range: Range<usize>) {
+        if let Backing::Mapped { map, .. } = &mut self.backing {
+            release_pages(
+                map,
+                range.start * size_of::<T>()..range.end * size_of::<T>(),
+            );
+        }
+    }
+
     pub(crate) fn truncate(&mut self, new_length: usize) {
         match &mut self.backing {
             Backing::Heap(items) => items.truncate(new_length),
@@ -70,12 +80,29 @@ fn map_huge_pages(byte_count: usize) -> MmapMut {
         .map_anon()
         .unwrap_or_else(|error| panic!("cannot map {byte_count} bytes of memory: {error}"));
     // A kernel without transparent huge pages refuses the advice, which costs only speed.
-    map.advise(memmap2::Advice::HugePage).ok();
+    map.advise(Advice::HugePage).ok();
     map
+}
+
+/// Frees the whole pages within `bytes`. A refusal costs only memory.
+#[allow(unsafe_code)]
+fn release_pages(map: &mut MmapMut, bytes: Range<usize>) {
+    let page_bytes = rustix::param::page_size();
+    let start = bytes.start.next_multiple_of(page_bytes);
+    let length = (bytes.end.min(map.len()) / page_bytes * page_bytes).saturating_sub(start);
+    if length > 0 {
+        // Otherwise the kernel would make a huge page of these and their neighbors again.
+        map.advise_range(Advice::NoHugePage, start, length).ok();
+        // SAFETY: the range is within the mapping, and the exclusive borrow rules out references to
+        // the bytes that become zeros.
+        unsafe { map.unchecked_advise_range(UncheckedAdvice::DontNeed, start, length) }.ok();
+    }
 }
 
 #[allow(unsafe_code)]
 fn double_mapping(map: &mut MmapMut) {
+    // The kernel moves only a mapping with the same advice throughout.
+    map.advise(Advice::HugePage).ok();
     let byte_count = 2 * map.len();
     // SAFETY: the mapping is anonymous, so it cannot extend past the end of a file, and the exclusive
     // borrow rules out references to its old address.
@@ -142,6 +169,20 @@ mod tests {
         array.push(8);
         assert!(count_page_faults() - initial_count < 100);
         assert_eq!(array[length - 1..], [7, 8]);
+    }
+
+    #[test]
+    fn free_released_ranges_and_still_grow() {
+        let length = 1 << 21;
+        let mut array = LargeArray::<u64>::new(length, length);
+        array.release_memory(1 << 18..1 << 19);
+        array[..1 << 18].fill(1);
+        array[1 << 19..].fill(1);
+        array.release_memory((1 << 20) + 1..3 << 19);
+        array.push(8);
+        let values =
+            [0, 1 << 18, 1 << 20, (3 << 19) - 1, 3 << 19, length].map(|index| array[index]);
+        assert_eq!(values, [1, 0, 1, 0, 1, 8]);
     }
 
     #[test]

@@ -1,14 +1,15 @@
 //! The stored levels of a tree.
 
-use std::convert::Infallible;
+use std::{convert::Infallible, ops::Range};
 
 use prefetch_index::prefetch_index;
 use vidalia_types::{Hash, hash_parts};
 
 use crate::{
-    hash_groups,
+    CHUNK_LENGTH, hash_groups,
     hashing::{BATCH_LENGTH, build_node_message, hash_messages},
     large_array::LargeArray,
+    sparse::PAGE_LEVEL,
     try_map_tasks,
 };
 
@@ -19,6 +20,14 @@ const TASK_NODES: usize = 1 << 14;
 const PARENT_BATCH_LENGTH: usize = 32;
 
 pub(crate) type Level = LargeArray<[u8; 32]>;
+
+impl Level {
+    /// Frees the nodes above the leaves of `ranges`, if this is `level`.
+    pub(crate) fn release_leaf_ranges(&mut self, level: u32, ranges: &[Range<usize>]) {
+        (ranges.iter())
+            .for_each(|range| self.release_memory(range.start >> level..range.end >> level));
+    }
+}
 
 /// The levels of a tree from `base_level` to the root.
 pub struct Levels {
@@ -59,21 +68,46 @@ impl Levels {
         };
         let mut base = tree.allocate_level(0, base_nodes.len());
         store_hashes(&mut base, base_nodes);
-        tree.replace_base(base);
+        tree.replace_base(base, &[], &[]);
         tree
     }
 
-    /// Replaces the base level and builds the levels above it.
-    pub(crate) fn replace_base(&mut self, base: Level) {
+    /// Replaces the base level and builds the levels above it. The leaves of `sparse_ranges` have
+    /// no nodes below `PAGE_LEVEL`, and `page_roots` has the nodes of that level for their chunks.
+    pub(crate) fn replace_base(
+        &mut self,
+        base: Level,
+        sparse_ranges: &[Range<usize>],
+        page_roots: &[Option<Vec<Hash>>],
+    ) {
         self.levels = vec![base];
         while let Some(children) = self.levels.last().filter(|level| level.len() > 1) {
+            let level = self.base_level + self.levels.len() as u32;
             let mut parents = self.allocate_level(self.levels.len(), children.len().div_ceil(2));
-            let tasks = (parents.chunks_mut(TASK_NODES)).zip(children.chunks(2 * TASK_NODES));
-            let Ok(_) = try_map_tasks(tasks, |_, (parents, children)| {
-                store_hashes(parents, &hash_groups(copy_hashes(children), 1));
+            let (task_nodes, page_roots) = match level {
+                ..=PAGE_LEVEL => (CHUNK_LENGTH >> level, page_roots),
+                _ => (TASK_NODES, &[][..]),
+            };
+            if level < PAGE_LEVEL {
+                parents.release_leaf_ranges(level, sparse_ranges);
+            }
+            let tasks = (parents.chunks_mut(task_nodes)).zip(children.chunks(2 * task_nodes));
+            let Ok(_) = try_map_tasks(tasks, |task, (parents, children)| {
+                match page_roots.get(task) {
+                    Some(Some(roots)) if level == PAGE_LEVEL => store_hashes(parents, roots),
+                    Some(Some(_)) => {}
+                    _ => store_hashes(parents, &hash_groups(copy_hashes(children), 1)),
+                }
                 Ok::<_, Infallible>(())
             });
             self.levels.push(parents);
+        }
+    }
+
+    /// Frees the nodes below `PAGE_LEVEL` above the whole chunks `leaves`.
+    pub(crate) fn release_lower_levels(&mut self, leaves: Range<usize>) {
+        for (nodes, level) in self.levels.iter_mut().zip(self.base_level..PAGE_LEVEL) {
+            nodes.release_leaf_ranges(level, std::slice::from_ref(&leaves));
         }
     }
 
@@ -104,7 +138,12 @@ impl Levels {
 
     /// Appends to `path` the siblings from node `index` of the base level up to the root.
     pub fn append_path(&self, index: usize, path: &mut Vec<Hash>) {
-        append_siblings(self.iterate_upper_levels(self.base_level), index, path);
+        self.append_upper_path(self.base_level, index, path);
+    }
+
+    /// Appends to `path` the siblings from node `index` of `level` up to the root.
+    pub(crate) fn append_upper_path(&self, level: u32, index: usize, path: &mut Vec<Hash>) {
+        append_siblings(self.iterate_upper_levels(level), index, path);
     }
 
     /// Returns the last node of each level, from the base level upward.
@@ -130,10 +169,12 @@ impl Levels {
 
     /// Replaces or appends the base nodes at the ascending `indexes`, and updates their ancestors.
     /// `hash_base_nodes(batch, following, output)` appends the nodes at the indexes `batch` to
-    /// `output`, and may prefetch for the indexes `following`.
+    /// `output`, and may prefetch for the indexes `following`. The ascending `page_roots` replace
+    /// nodes of `PAGE_LEVEL`.
     pub(crate) fn update(
         &mut self,
         mut indexes: Vec<usize>,
+        page_roots: &[(usize, Hash)],
         hash_base_nodes: impl FnMut(&[usize], &[usize], &mut Vec<Hash>),
     ) {
         update_base_level(&mut self.levels[0], &indexes, hash_base_nodes);
@@ -148,6 +189,12 @@ impl Levels {
             let (lower, upper) = self.levels.split_at_mut(depth + 1);
             update_parents(&lower[depth], &mut upper[0], &indexes);
             depth += 1;
+            if self.base_level as usize + depth == PAGE_LEVEL as usize && !page_roots.is_empty() {
+                (page_roots.iter()).for_each(|(index, root)| upper[0][*index] = root.0);
+                indexes.extend(page_roots.iter().map(|(index, _)| index));
+                // The stable sort merges the two runs.
+                indexes.sort();
+            }
         }
     }
 }

@@ -6,8 +6,7 @@ use vidalia_types::TreeHead;
 use zerocopy::{FromBytes, Immutable, IntoBytes, Unaligned};
 
 use crate::{
-    Levels, Page, Record, TreeView, hash_records, hashing::hash_messages, undo::UndoLog,
-    view::REUSE_LEVEL,
+    Levels, Page, Record, Subtree, TreeView, hash_records, hashing::hash_messages, undo::UndoLog,
 };
 
 /// Leaves of type `L`, each an array of values of type `V`. Unlike a
@@ -66,7 +65,7 @@ impl<L: Record, V: FromBytes + IntoBytes + Immutable + Unaligned + Copy> PackedT
         let mut indexes = Vec::from_iter(overwritten.chain(previous_count..leaf_count));
         indexes.dedup();
         let mut messages = Vec::new();
-        self.levels.update(indexes, |batch, _, output| {
+        self.levels.update(indexes, &[], |batch, _, output| {
             messages.clear();
             messages.extend(
                 batch
@@ -95,12 +94,13 @@ impl<L: Record, V: FromBytes + IntoBytes + Immutable + Unaligned + Copy> PackedT
         (self.undo_log).visit_changes(view, value_range, |index, previous| {
             values[index - first_value] = previous;
         });
-        Some(Page {
-            view,
+        let subtree = Subtree {
             index,
-            first_index: range.start,
-            groups: vec![None; range.len().div_ceil(1 << REUSE_LEVEL)],
-            records,
-        })
+            records: range.zip(records).collect(),
+            pruned_page: None,
+            siblings: vec![Vec::new(); view.page_level as usize],
+            root: view.get_page_root(index),
+        };
+        Some(Page { view, subtree })
     }
 }

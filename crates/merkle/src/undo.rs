@@ -13,14 +13,14 @@ use crate::TreeView;
 const MERGE_DELAY_COMMITS: usize = 6;
 
 /// What a view keeps of an overwritten record `R`: at least the fields that can change.
-pub trait UndoValue<R>: Copy {
+pub trait UndoValue<R>: Copy + Sync {
     fn from_record(previous: &R) -> Self;
 
     /// Returns the overwritten record, given any `later` record at the same index.
     fn restore_record(self, later: &R) -> R;
 }
 
-impl<R: Copy> UndoValue<R> for R {
+impl<R: Copy + Sync> UndoValue<R> for R {
     fn from_record(previous: &R) -> Self {
         *previous
     }
@@ -120,6 +120,21 @@ impl<R: Copy> UndoLog<R> {
             .flat_map(|generation| &generation.runs)
             .map(Vec::len)
             .sum()
+    }
+
+    /// Returns the indexes in `range` that have changed since a referenced view or are its last.
+    /// The last one of `range` is needed only in the first case.
+    pub(crate) fn list_needed_indexes(&self, range: Range<usize>) -> Vec<usize> {
+        let views = Vec::from_iter(
+            (self.generations.iter()).filter_map(|generation| generation.view.upgrade()),
+        );
+        let sizes = (views.iter().map(|view| view.size))
+            .filter(|size| range.start < *size && *size < range.end);
+        let mut indexes = Vec::from_iter(sizes.map(|size| size - 1));
+        if let Some(oldest) = views.first() {
+            self.visit_changes(oldest, range, |index, _| indexes.push(index));
+        }
+        indexes
     }
 
     /// Calls `restore` for each change in `range` since `view`, newest first. The last call for an

@@ -5,23 +5,25 @@ use std::ops::Range;
 use vidalia_types::Hash;
 
 use crate::{
-    Levels, Record, append_path, compute_root, hash_records,
+    Levels, Record, Subtree,
     levels::{append_siblings, copy_hashes},
 };
 
-/// The level at which a proof reuses the current nodes of unchanged groups.
-pub(crate) const REUSE_LEVEL: u32 = 4;
-/// Highest base level of a view, which limits a page to 1,024 records.
-const MAX_PAGE_LEVEL: u32 = 10;
-/// Below `MAX_PAGE_LEVEL`, a view has at most `2^MAX_PAGE_COUNT_LOG` pages.
-const MAX_PAGE_COUNT_LOG: u32 = 13;
+/// Lowest base level of a view, and the highest of its tree.
+pub(crate) const MIN_PAGE_LEVEL: u32 = 4;
+/// A view with pages of up to `2^USUAL_PAGE_LEVEL` records has at most `2^USUAL_PAGE_COUNT_LOG`.
+const USUAL_PAGE_LEVEL: u32 = 10;
+const USUAL_PAGE_COUNT_LOG: u32 = 13;
+/// No view has more than `2^MAX_PAGE_COUNT_LOG` pages, which limits it to 8 MiB.
+const MAX_PAGE_COUNT_LOG: u32 = 17;
 /// Number of nodes (512 KiB) that one call of `prefault_buffer` makes resident.
 const PREFAULT_NODE_COUNT: usize = 1 << 14;
 
 fn choose_page_level(size: usize) -> u32 {
-    (size.next_power_of_two().ilog2())
-        .saturating_sub(MAX_PAGE_COUNT_LOG)
-        .clamp(REUSE_LEVEL, MAX_PAGE_LEVEL)
+    let size_log = size.next_power_of_two().ilog2();
+    (size_log.saturating_sub(USUAL_PAGE_COUNT_LOG))
+        .clamp(MIN_PAGE_LEVEL, USUAL_PAGE_LEVEL)
+        .max(size_log.saturating_sub(MAX_PAGE_COUNT_LOG))
 }
 
 /// A copy of a tree's upper levels. The records under one of its base nodes are a *page*. While a
@@ -71,6 +73,11 @@ impl TreeView {
         (index < self.size).then(|| start..self.size.min(start + (1 << self.page_level)))
     }
 
+    /// Returns the node above the page of leaf `index`.
+    pub(crate) fn get_page_root(&self, index: usize) -> Hash {
+        Hash(self.nodes[index >> self.page_level])
+    }
+
     /// Iterates over the levels from `page_level` upward. Above the root, it repeats the root.
     fn iterate_levels(&self) -> impl Iterator<Item = &[[u8; 32]]> {
         let mut range = 0..self.size.div_ceil(1 << self.page_level);
@@ -83,7 +90,7 @@ impl TreeView {
         })
     }
 
-    /// Returns the nodes of `level`, which is at least 10.
+    /// Returns the nodes of `level`, which is at least that of the pages.
     pub fn copy_nodes(&self, level: u32) -> Vec<Hash> {
         let nodes = self
             .iterate_levels()
@@ -92,40 +99,27 @@ impl TreeView {
     }
 }
 
-/// A copy of the page around record `index` in `view`. It needs no access to the tree, so its
+/// What the proof of one record in `view` needs of its page. It needs no access to the tree, so its
 /// hashing holds no lock.
 pub struct Page<'a, R> {
     pub(crate) view: &'a TreeView,
-    pub(crate) index: usize,
-    pub(crate) first_index: usize,
-    pub(crate) records: Vec<R>,
-    /// The nodes of `REUSE_LEVEL`; `None` for a group that has changed since `view`.
-    pub(crate) groups: Vec<Option<Hash>>,
+    pub subtree: Subtree<R>,
 }
 
 impl<R: Record> Page<'_, R> {
-    /// Returns the record and its path, or `None` if the page does not hash to the view's node,
-    /// which indicates corrupt memory.
+    /// Returns the record and its path, or `None` if the page does not hash to the view's node.
     pub fn prove_record(&self) -> Option<(R, Vec<Hash>)> {
-        let offset = self.index - self.first_index;
-        let group_length = 1 << REUSE_LEVEL;
-        let mut path = Vec::with_capacity(32);
-        let mut nodes = Vec::with_capacity(self.groups.len());
-        for (group, records) in self.records.chunks(group_length).enumerate() {
-            let hash_group = || hash_records(self.first_index + group * group_length, records);
-            nodes.push(if group == offset / group_length {
-                append_path(hash_group(), offset % group_length, &mut path)
-            } else {
-                self.groups[group].unwrap_or_else(|| compute_root(hash_group()))
-            });
-        }
-        let page_root = append_path(nodes, offset / group_length, &mut path);
-        let page_index = self.index >> self.view.page_level;
+        let (record, mut path) = self.subtree.prove_record()?;
+        self.append_upper_path(&mut path);
+        Some((record, path))
+    }
+
+    /// Appends the siblings from the page up to the root.
+    pub fn append_upper_path(&self, path: &mut Vec<Hash>) {
         let levels = self
             .view
             .iterate_levels()
             .take_while(|level| level.len() > 1);
-        append_siblings(levels, page_index, &mut path);
-        (self.view.nodes[page_index] == page_root.0).then_some((self.records[offset], path))
+        append_siblings(levels, self.subtree.index >> self.view.page_level, path);
     }
 }

@@ -6,7 +6,8 @@ use std::{convert::Infallible, sync::Arc};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vidalia_merkle::{
-    Frontier, Levels, LogTree, Record, RecordTree, TreeView, append_path, compute_root, hash_leaves,
+    CHUNK_LENGTH, ChunkMask, Frontier, Levels, LogTree, Record, RecordTree, SparseChunk, TreeView,
+    append_path, compute_root, hash_leaves,
 };
 use vidalia_types::{Hash, hash_leaf, hash_node, hash_parts};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
@@ -147,6 +148,155 @@ fn match_reference_with_batches_of_changes() {
 #[test]
 fn match_reference_with_mapped_memory_and_multi_group_pages() {
     run_record_tree(3, 262_000, 2_000, 5);
+}
+
+/// A tree in which odd values never change, and the pruned records.
+struct PrunedTree {
+    tree: RecordTree<Value>,
+    values: Vec<Value>,
+    stored: Vec<Value>,
+}
+
+fn iterate_mutable_offsets(values: &[Value]) -> impl Iterator<Item = usize> {
+    (0..values.len()).filter(|offset| values[*offset].0.is_multiple_of(2))
+}
+
+impl PrunedTree {
+    /// Prunes every second complete chunk of `values`.
+    fn build(values: Vec<Value>) -> Self {
+        let read_chunk = |chunk_index: usize, records: &mut [Value]| {
+            let values = &values[chunk_index * CHUNK_LENGTH..][..records.len()];
+            if chunk_index % 2 == 1 || values.len() < CHUNK_LENGTH {
+                records.copy_from_slice(values);
+                return Ok::<_, Infallible>(None);
+            }
+            let mask = ChunkMask::from_offsets(iterate_mutable_offsets(values));
+            let (chunk, root) = SparseChunk::from_records(chunk_index, values, mask);
+            assert_eq!(chunk.compute_root(chunk_index), root);
+            Ok(Some(chunk))
+        };
+        let Ok(mut tree) = RecordTree::fill_chunks(values.len(), 0, read_chunk, Ok);
+        tree.commit();
+        Self {
+            tree,
+            stored: values.clone(),
+            values,
+        }
+    }
+
+    /// Prunes a chunk as it was in a view with `values`.
+    fn prune_chunk(&mut self, chunk_index: usize, values: &[Value]) {
+        let start = chunk_index * CHUNK_LENGTH;
+        let values = &values[start..][..CHUNK_LENGTH];
+        let viewed = self.tree.list_viewed_indexes(chunk_index).into_iter();
+        let offsets = viewed
+            .map(|index| index - start)
+            .chain(iterate_mutable_offsets(values));
+        let mask = ChunkMask::from_offsets(offsets);
+        (self.tree).prune_chunk(
+            chunk_index,
+            SparseChunk::from_records(chunk_index, values, mask).0,
+        );
+        self.stored.resize(self.values.len(), Value(0));
+        self.stored[start..][..CHUNK_LENGTH].copy_from_slice(values);
+    }
+
+    /// Checks the proof of `index` in `view`, which has `values`. Returns whether it is pruned.
+    fn check_proof(&self, (view, values): &(Arc<TreeView>, Vec<Value>), index: usize) -> bool {
+        let mut page = self.tree.copy_page(view, index).unwrap();
+        let (mut subtree, upper_path) = self.tree.pin_record(index).unwrap();
+        let is_pruned = subtree.get_pruned_page().is_some();
+        for subtree in [&mut page.subtree, &mut subtree] {
+            if let Some(range) = subtree.get_pruned_page() {
+                assert!(subtree.prove_record().is_none());
+                subtree.add_pruned_page(&self.stored[range]);
+            }
+        }
+        let (pinned, path) = subtree.prove_record().unwrap();
+        let proofs = [
+            (
+                page.prove_record().unwrap(),
+                values,
+                compute_root(view.copy_nodes(10)),
+            ),
+            (
+                (pinned, [path, upper_path].concat()),
+                &self.values,
+                self.tree.get_head().root,
+            ),
+        ];
+        for ((value, path), values, root) in proofs {
+            assert_eq!(value, values[index]);
+            let (mut path, mut node) =
+                (path.iter(), hash_parts(&[&value.build_leaf_message(index)]));
+            for level in (0..32).filter(|level| ((index >> level) ^ 1) << level < values.len()) {
+                node = match index >> level & 1 {
+                    0 => hash_node(&node, path.next().unwrap()),
+                    _ => hash_node(path.next().unwrap(), &node),
+                };
+            }
+            assert_eq!((node, path.next()), (root, None), "index {index}");
+        }
+        is_pruned
+    }
+}
+
+#[test]
+fn match_reference_with_sparse_chunks_in_views_that_precede_their_pruning() {
+    let mut pruned_count = 0;
+    for (seed, chunk_count, divisor) in [(0, 1, 3), (1, 2, 90), (2, 3, 2_000), (3, 9, 20)] {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let create_value = |rng: &mut ChaCha8Rng, divisor| {
+            Value(rng.random::<u64>() << 1 | u64::from(!rng.random_ratio(1, divisor)))
+        };
+        let count = (chunk_count + 1) * CHUNK_LENGTH - 200;
+        let values = (0..count)
+            .map(|_| create_value(&mut rng, divisor))
+            .collect();
+        let (mut pruned, mut views) = (PrunedTree::build(values), Vec::new());
+        for _ in 0..16 {
+            views.push((pruned.tree.create_view(), pruned.values.clone()));
+            if views.len() > 5 {
+                views.remove(rng.random_range(0..2));
+            }
+            let mut indexes = Vec::from_iter(iterate_mutable_offsets(&pruned.values));
+            indexes.retain(|_| rng.random_ratio(1, 8));
+            for index in &indexes {
+                pruned.values[*index] = create_value(&mut rng, 2);
+                pruned.tree.set_record(*index, pruned.values[*index]);
+                let savepoint = pruned.tree.create_savepoint();
+                pruned.tree.set_record(*index, Value(0));
+                pruned.tree.roll_back(savepoint);
+            }
+            for value in (0..50).map(|_| create_value(&mut rng, divisor)) {
+                pruned.values.push(value);
+                pruned.tree.push_record(value);
+            }
+            pruned.tree.commit();
+            let (_, values) = &views[views.len() - 1];
+            let last_chunk = values.len() / CHUNK_LENGTH - 1;
+            pruned.prune_chunk(last_chunk.min(rng.random_range(0..=2 * last_chunk)), values);
+            let expected_root = compute_reference_root(&hash_values(&pruned.values));
+            assert_eq!(pruned.tree.get_head().root, expected_root, "seed {seed}");
+            for view in &views {
+                let size = view.1.len();
+                let random = (0..20).map(|_| rng.random_range(0..size));
+                let changed = indexes
+                    .iter()
+                    .rev()
+                    .take(5)
+                    .flat_map(|index| [*index, index ^ 1]);
+                for index in random
+                    .chain(changed)
+                    .chain(size - 3..size)
+                    .filter(|index| *index < size)
+                {
+                    pruned_count += usize::from(pruned.check_proof(view, index));
+                }
+            }
+        }
+    }
+    assert!(pruned_count > 3_000, "{pruned_count}");
 }
 
 #[test]

@@ -273,8 +273,11 @@ impl Frontend {
     pub(crate) fn report_corruption<T>(&self, result: LedgerResult<T>) -> Result<T, ReadError> {
         if let Some(error) = result.as_ref().err().filter(|error| error.is_corruption()) {
             tracing::error!(%error, "local state is corrupt");
-            // The terms store reports corrupt terms, which are repaired without a rebuild.
-            let is_repairable = matches!(error, LedgerError::CorruptTerms { .. });
+            // The ledger reports damaged files, which are repaired without a rebuild.
+            let is_repairable = matches!(
+                error,
+                LedgerError::CorruptTerms { .. } | LedgerError::CorruptRetired { .. }
+            );
             self.has_corruption.fetch_or(!is_repairable, Relaxed);
         }
         Ok(result?)

@@ -26,7 +26,7 @@ impl Scenario {
     /// Returns the scenario of `seed`, with 4 to 10 operators unless `operator_count` is set.
     pub fn generate(seed: u64, operator_count: Option<u16>) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let mut setup = Setup::new(choose_item(&mut rng, &OPERATOR_COUNTS));
+        let mut setup = Setup::for_seed(seed, choose_item(&mut rng, &OPERATOR_COUNTS));
         setup.key_seed = rng.random_range(0..KEY_SEED_COUNT);
         setup.has_real_signatures = setup.operator_count == 4 && rng.random_ratio(1, 250);
         setup.has_frequent_refresh = setup.operator_count == 4 && rng.random_ratio(1, 50);

@@ -22,6 +22,9 @@ pub struct Setup {
     /// Founds a registry for load tests, in which each request stands for this many. It has many
     /// receipts, and its key generation skips the curve arithmetic, so it cannot reshare.
     pub request_weight: Option<u64>,
+    /// Founds a registry with almost a chunk of cancelled receipts, which the first issues complete,
+    /// so that operators prune it.
+    pub has_retired_receipts: bool,
 }
 
 impl Setup {
@@ -34,6 +37,15 @@ impl Setup {
             protocol_version: ProtocolVersion::NEWEST,
             is_upgraded_at_founding: false,
             request_weight: None,
+            has_retired_receipts: false,
+        }
+    }
+
+    /// Like `new`. The last tenth of each billion seeds has retired receipts.
+    pub(crate) fn for_seed(seed: u64, operator_count: u16) -> Self {
+        Self {
+            has_retired_receipts: seed % 1_000_000_000 >= 900_000_000,
+            ..Self::new(operator_count)
         }
     }
 

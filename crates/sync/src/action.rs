@@ -65,6 +65,10 @@ pub(crate) enum Event {
     AssemblerOpened(Arc<SnapshotAssembler>),
     ChunkStored(ChunkId),
     SnapshotStored,
+    /// The chunks that would repair files of retired receipts.
+    RepairChunksListed(Vec<ChunkId>),
+    /// `None` if the chunk was valid but too old.
+    RetiredRepaired(Option<ChunkId>),
     Backfill(BackfillEvent),
     Scrubbed(ScrubCursor),
     HandoverItemSelected(Option<Message>, HandoverCursor),

@@ -24,6 +24,7 @@ mod probe;
 mod progress;
 mod record_proof;
 mod repair;
+mod retired;
 mod scrub;
 mod scrub_cursor;
 mod served_snapshots;

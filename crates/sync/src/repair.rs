@@ -1,4 +1,4 @@
-//! Repairs that run while the operator votes and signs: corrupt terms, and gaps in the history.
+//! Repairs that run while the operator votes and signs: corrupt terms and retired receipts, and gaps in the history.
 
 use std::sync::Arc;
 
@@ -16,6 +16,7 @@ use crate::{
     },
     handover::{HistoryHandover, OwnHistory},
     offers::CheckpointVerifier,
+    retired::RetiredRepair,
     scrub::Scrubber,
     terms::TermsTransfer,
     worker::Worker,
@@ -38,6 +39,7 @@ pub struct RepairClient {
     worker: Worker,
     terms_reader: TermsReader,
     terms_repair: TermsRepair,
+    retired: RetiredRepair,
     log: LogReader,
     /// The height of the loaded snapshot. The gap below it shows once `log` has reached it.
     snapshot_height: Height,
@@ -115,6 +117,7 @@ impl RepairClient {
             worker: Worker::new(Queue::Background, operator, seed),
             terms_reader: reader.get_terms_reader(),
             terms_repair: TermsRepair::Idle,
+            retired: RetiredRepair::new(reader.clone()),
             sources: None,
             former_sources: FormerSources::default(),
             handover: HistoryHandover::default(),
@@ -251,6 +254,11 @@ impl RepairClient {
         {
             return terms.verify_response(worker, from, start..end, bytes.unwrap_or_default());
         }
+        if let Item::Chunk(id) = item
+            && is_needed
+        {
+            return (self.retired).verify_response(worker, from, id, bytes.unwrap_or_default());
+        }
         let Some(sources) = &self.sources else {
             return;
         };
@@ -295,6 +303,12 @@ impl RepairClient {
                 let terms = TermsTransfer::new(self.context.bulk.clone(), manifest);
                 self.terms_repair = TermsRepair::Running(terms.restrict_to_segment(*segment));
             }
+            (Event::RepairChunksListed(ids), ..) => {
+                self.retired.request_chunks(worker, now_ms, ids)
+            }
+            (Event::RetiredRepaired(id), ..) => {
+                id.iter().for_each(|id| self.retired.finish_chunk(id))
+            }
             (Event::Scrubbed(cursor), ..) => self.scrubber.finish_step(now_ms, cursor),
             (Event::ManifestMissing, ..) => self.terms_repair = TermsRepair::Impossible,
             (Event::Terms(event), TermsRepair::Running(terms), _) => {
@@ -316,6 +330,8 @@ impl RepairClient {
 
     pub fn poll_actions(&mut self, now: Now) -> Vec<Action> {
         self.update_former_source(now.monotonic_ms);
+        self.retired
+            .start_due_round(&mut self.worker, now.monotonic_ms);
         match &mut self.terms_repair {
             TermsRepair::Idle => match self.terms_reader.take_corrupt_segment() {
                 Some(segment) => self.start_terms_repair(segment),

@@ -21,7 +21,7 @@ impl LedgerReader {
     ) -> LedgerResult<bool> {
         let view = self.shared.views.lock().find_state(checkpoint)?;
         if id.0 >= view.summary.receipts.size {
-            return Ok(self.get_receipt(id).is_some());
+            return Ok(self.has_receipt(id));
         }
         let (index, mut has_changed) = (id.0 as usize, false);
         let tables = self.shared.tables.read();
@@ -57,7 +57,7 @@ impl LedgerReader {
         Ok(starts
             .map(|start| start..size.min(start + range_length))
             .flat_map(|range| self.find_candidates(&view.receipts, account, range))
-            .map(|index| (index, self.copy_record(&view.receipts, index)))
+            .filter_map(|index| Some((index, self.copy_record(&view.receipts, index)?)))
             .filter(|(_, record)| is_in_account(record, account))
             .map(|(index, record)| record.to_receipt(ReceiptId(index as u64)))
             .take(limit.min(MAX_LISTING_LENGTH))
@@ -94,8 +94,12 @@ impl LedgerReader {
         std::iter::from_fn(copy_next_ids).flatten()
     }
 
-    fn copy_record(&self, view: &TreeView, index: usize) -> ReceiptRecord {
-        (self.shared.tables.read().receipts).copy_records(view, index..index + 1)[0]
+    /// Returns `None` for a pruned record, which has not changed since `view`.
+    fn copy_record(&self, view: &TreeView, index: usize) -> Option<ReceiptRecord> {
+        let receipts = &self.shared.tables.read().receipts;
+        let mut records = [(index, *receipts.get_record(index)?)];
+        receipts.restore_records(view, &mut records);
+        Some(records[0].1)
     }
 
     /// Like `list_site_receipts`, for the state of `checkpoint`.
@@ -112,11 +116,11 @@ impl LedgerReader {
             LedgerError::UnknownSite(site),
         )?;
         let latest = self.list_site_receipts(site, first, limit)?;
-        Ok((latest.into_iter().map(|receipt| receipt.id))
-            .take_while(|id| id.0 < view.summary.receipts.size)
-            .map(|id| {
-                self.copy_record(&view.receipts, id.0 as usize)
-                    .to_receipt(id)
+        Ok((latest.into_iter())
+            .take_while(|receipt| receipt.id.0 < view.summary.receipts.size)
+            .map(|receipt| {
+                (self.copy_record(&view.receipts, receipt.id.0 as usize))
+                    .map_or(receipt, |record| record.to_receipt(receipt.id))
             })
             .collect())
     }

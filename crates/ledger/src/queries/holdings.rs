@@ -55,7 +55,7 @@ fn iterate_changes(receipts: &ReceiptTree) -> impl Iterator<Item = Change> {
             .flat_map(iterate_accounts)
             .map(|account| (account, false));
         let insertions =
-            iterate_accounts(&receipts.get_records()[index]).map(|account| (account, true));
+            iterate_accounts(receipts.get_changed_record(index)).map(|account| (account, true));
         (removals.chain(insertions)).map(move |(account, is_member)| Change {
             account,
             id: index as u32,

@@ -15,18 +15,15 @@ const MAX_LOCKED_CHANGES: usize = 1 << 10;
 /// Calls `visit` for each account of each receipt, in order of id. Different receipts may be read
 /// at different heights.
 fn scan_receipts(tables: &RwLock<Tables>, mut visit: impl FnMut(AccountId, u32)) {
-    for (chunk_index, first_id) in (0..=u32::MAX).step_by(SCAN_LENGTH).enumerate() {
-        let chunk = (tables
-            .read()
-            .receipts
-            .get_records()
-            .chunks(SCAN_LENGTH)
-            .nth(chunk_index))
-        .map(<[_]>::to_vec);
-        let Some(chunk) = chunk else { return };
-        for (record, id) in chunk.iter().zip(first_id..=u32::MAX) {
-            iterate_accounts(record).for_each(|account| visit(account, id));
+    let (mut start, mut records) = (0, Vec::new());
+    while start < tables.read().receipts.get_record_count() {
+        (tables.read().receipts).visit_records(start..start + SCAN_LENGTH, |index, record| {
+            records.push((index as u32, *record));
+        });
+        for (id, record) in records.drain(..) {
+            iterate_accounts(&record).for_each(|account| visit(account, id));
         }
+        start += SCAN_LENGTH;
     }
 }
 

@@ -10,13 +10,17 @@ mod shard;
 mod site_index;
 mod terms_reads;
 
+use std::ops::Range;
+
 pub(crate) use holdings::Holdings;
 pub(crate) use recent_changes::RecentChanges;
 pub use recent_changes::VersionHeight;
 pub(crate) use site_index::SiteIndex;
 use vidalia_types::{AccountId, Height, Receipt, ReceiptId, SiteId, queries::SiteQuota};
 
-use crate::{LedgerError, LedgerReader, LedgerResult, quotas::compute_lifetime_limit};
+use crate::{
+    LedgerError, LedgerReader, LedgerResult, error::require, quotas::compute_lifetime_limit,
+};
 
 /// Most receipts that one listing returns. A shorter answer to this limit is the last one.
 pub const MAX_LISTING_LENGTH: usize = 1_000;
@@ -51,21 +55,27 @@ impl LedgerReader {
             .for_each(|id| tables.receipts.prefetch_record(*id as usize));
         Ok(ids
             .into_iter()
-            .filter_map(|id| tables.get_receipt(ReceiptId(id.into())))
+            .filter_map(|id| tables.get_active_receipt(ReceiptId(id.into())).ok())
             .collect())
     }
 
     /// Returns since when receipt `id` has had its latest version, or `None` if it does not exist.
-    pub fn find_version_height(&self, id: ReceiptId) -> Option<VersionHeight> {
+    pub fn find_version_height(&self, id: ReceiptId) -> LedgerResult<Option<VersionHeight>> {
+        let Some(earlier) = self.get_receipt(id)? else {
+            return Ok(None);
+        };
         let tables = self.shared.tables.read();
-        let version = tables.get_receipt(id)?.version;
+        let latest = tables.receipts.get_record(id.0 as usize);
+        let version = latest
+            .map_or(earlier, |record| record.to_receipt(id))
+            .version;
         let unknown = (Height(u64::MAX), false);
         let (height, is_exact) = tables.recent_changes.find_height(id).unwrap_or(unknown);
-        Some(VersionHeight {
+        Ok(Some(VersionHeight {
             version,
             height,
             is_exact,
-        })
+        }))
     }
 
     pub fn get_site_quota(&self, id: SiteId) -> LedgerResult<SiteQuota> {
@@ -82,12 +92,57 @@ impl LedgerReader {
         })
     }
 
-    /// Returns the id of the receipt that `site` issued with `serial`.
-    pub fn find_issued_receipt(&self, site: SiteId, serial: u64) -> Option<ReceiptId> {
-        let tables = self.shared.tables.read();
-        tables
-            .site_index
-            .find_issued_receipt(tables.receipts.get_records(), site, serial)
+    fn read_receipt_page(&self, ids: Range<usize>) -> LedgerResult<impl Iterator<Item = Receipt>> {
+        let records = self.shared.read_receipts(ids.clone())?.into_iter().zip(ids);
+        Ok(records.map(|(record, id)| record.to_receipt(ReceiptId(id as u64))))
+    }
+
+    /// Returns the ids of the receipts that `site` issued with the `count` serials from
+    /// `first_serial`, or as many of them as exist.
+    pub fn find_issued_receipts(
+        &self,
+        site: SiteId,
+        first_serial: u64,
+        count: usize,
+    ) -> LedgerResult<Vec<ReceiptId>> {
+        let mut ids = Vec::new();
+        while ids.len() < count {
+            let serial = first_serial + ids.len() as u64;
+            let entry = self
+                .shared
+                .tables
+                .read()
+                .site_index
+                .find_serial(site, serial);
+            let Some(entry) = entry else { break };
+            let mut next_serial = u64::from(entry.first_serial);
+            for page in entry.iterate_pages() {
+                let mut terms_count = self
+                    .shared
+                    .tables
+                    .read()
+                    .site_index
+                    .count_earlier_terms(page.start);
+                for receipt in self.read_receipt_page(page)? {
+                    let is_issued = receipt.terms_index == terms_count;
+                    terms_count += u32::from(is_issued);
+                    if is_issued && receipt.site == site {
+                        ids.extend((next_serial >= serial).then_some(receipt.id));
+                        next_serial += 1;
+                    }
+                }
+                if ids.len() >= count {
+                    break;
+                }
+            }
+            let (table, index) = ("serials", serial);
+            require(
+                next_serial > serial,
+                LedgerError::CorruptMemory { table, index },
+            )?;
+        }
+        ids.truncate(count);
+        Ok(ids)
     }
 
     /// Returns up to `limit` receipts of `site`, in order of id from `first`.
@@ -102,15 +157,22 @@ impl LedgerReader {
         self.get_site(site).ok_or(LedgerError::UnknownSite(site))?;
         let limit = limit.min(MAX_LISTING_LENGTH);
         let mut receipts = Vec::new();
-        // The lock is released after each page of the index.
         while receipts.len() < limit {
-            let tables = self.shared.tables.read();
-            let page = tables
+            let entry = self
+                .shared
+                .tables
+                .read()
                 .site_index
-                .copy_next_page(tables.receipts.get_records(), site, first);
-            let Some(last) = page.last() else { break };
-            first = last.id.get_next();
-            receipts.extend(page);
+                .find_next_entry(site, first);
+            let Some(entry) = entry else { break };
+            for page in entry.iterate_pages() {
+                if page.end as u64 > first.0 && receipts.len() < limit {
+                    let page = self.read_receipt_page(page)?;
+                    receipts
+                        .extend(page.filter(|receipt| receipt.site == site && receipt.id >= first));
+                }
+            }
+            first = entry.get_end_id();
         }
         receipts.truncate(limit);
         Ok(receipts)

@@ -1,121 +1,130 @@
-//! The index from a site to the pages of the receipt array that hold its receipts.
+//! The index from a site to the pages of receipts that have any of its own.
 //!
-//! A receipt's site never changes, so only new receipts touch the index. A lookup scans one page.
+//! A receipt's site never changes, so only new receipts touch the index. It has one entry for each
+//! site in each chunk, and a lookup scans that site's pages of one chunk.
 
-use vidalia_types::{Receipt, ReceiptId, SiteId};
+use std::ops::Range;
 
-use crate::records::ReceiptRecord;
+use vidalia_merkle::CHUNK_LENGTH;
+use vidalia_types::{ReceiptId, SiteId};
 
-/// Number of receipts in a page.
-const PAGE_LENGTH: usize = 512;
+use crate::{
+    records::ReceiptTree,
+    retired::{SITE_PAGE_LENGTH, Summaries},
+};
 
-/// The first receipt of a site within one page.
-struct PageEntry {
-    first_id: u32,
-    /// The number of receipts that the site issued before `first_id`.
-    first_serial: u32,
-    /// The number of receipts that all sites issued before `first_id`. A receipt was issued, and is
-    /// not part of a split, exactly if its terms index equals this count at its own id.
-    terms_count: u32,
+/// The receipts of one site in one chunk.
+#[derive(Clone, Copy)]
+pub(super) struct ChunkEntry {
+    chunk_index: u32,
+    /// The number of receipts that the site issued before the chunk.
+    pub(super) first_serial: u32,
+    /// One bit for each page with a receipt of the site.
+    pages: u64,
+}
+
+impl ChunkEntry {
+    /// Iterates over the ids of each page with a receipt of the site.
+    pub(super) fn iterate_pages(self) -> impl Iterator<Item = Range<usize>> {
+        let pages = (0..u64::BITS as usize).filter(move |page| self.pages >> page & 1 == 1);
+        let starts = pages
+            .map(move |page| self.chunk_index as usize * CHUNK_LENGTH + page * SITE_PAGE_LENGTH);
+        starts.map(|start| start..start + SITE_PAGE_LENGTH)
+    }
+
+    pub(super) fn get_end_id(self) -> ReceiptId {
+        ReceiptId((u64::from(self.chunk_index) + 1) * CHUNK_LENGTH as u64)
+    }
 }
 
 #[derive(Default)]
-struct SitePages {
-    entries: Vec<PageEntry>,
+struct SiteEntries {
+    entries: Vec<ChunkEntry>,
     next_serial: u32,
 }
 
 #[derive(Default)]
 pub(crate) struct SiteIndex {
-    sites: Vec<SitePages>,
+    sites: Vec<SiteEntries>,
+    /// The number of receipts that all sites issued before each page. A receipt was issued, and is
+    /// not part of a split, exactly if its terms index equals this count at its own id.
+    terms_counts: Vec<u32>,
     receipt_count: usize,
     terms_count: u32,
 }
 
-fn iterate_receipts(records: &[ReceiptRecord], first_id: usize) -> impl Iterator<Item = Receipt> {
-    let ids = (first_id as u64..).map(ReceiptId);
-    (records[first_id..].iter().zip(ids)).map(|(record, id)| record.to_receipt(id))
-}
-
-impl PageEntry {
-    fn get_page(&self) -> usize {
-        self.first_id as usize / PAGE_LENGTH
-    }
-
-    /// Iterates over the receipts of all sites from `first_id` to the end of the page.
-    fn iterate_receipts(&self, records: &[ReceiptRecord]) -> impl Iterator<Item = Receipt> {
-        let first_id = self.first_id as usize;
-        iterate_receipts(records, first_id).take(PAGE_LENGTH - first_id % PAGE_LENGTH)
-    }
-}
-
 impl SiteIndex {
-    /// Takes in the receipts that have been appended to `records` since the last call.
-    pub(crate) fn update(&mut self, records: &[ReceiptRecord]) {
-        for receipt in iterate_receipts(records, self.receipt_count) {
-            let site_index = receipt.site.0 as usize;
-            if site_index >= self.sites.len() {
-                self.sites.resize_with(site_index + 1, SitePages::default);
+    /// Takes in the receipts that have been appended to `receipts` since the last call.
+    pub(crate) fn update(&mut self, receipts: &ReceiptTree, summaries: &Summaries) {
+        while self.receipt_count < receipts.get_record_count() {
+            let chunk_index = self.receipt_count / CHUNK_LENGTH;
+            let end = receipts
+                .get_record_count()
+                .min((chunk_index + 1) * CHUNK_LENGTH);
+            if let Some(summary) = summaries.get(&chunk_index) {
+                for site in &summary.sites {
+                    self.add_pages(
+                        SiteId(site.site),
+                        chunk_index,
+                        site.pages,
+                        site.issued_count,
+                    );
+                }
+                for issued_count in &summary.issued_counts {
+                    self.terms_counts.push(self.terms_count);
+                    self.terms_count += u32::from(*issued_count);
+                }
+            } else {
+                receipts.visit_records(self.receipt_count..end, |index, record| {
+                    if index.is_multiple_of(SITE_PAGE_LENGTH) {
+                        self.terms_counts.push(self.terms_count);
+                    }
+                    let receipt = record.to_receipt(ReceiptId(0));
+                    let issued_count = u32::from(receipt.terms_index == self.terms_count);
+                    let page = index % CHUNK_LENGTH / SITE_PAGE_LENGTH;
+                    self.add_pages(receipt.site, chunk_index, 1 << page, issued_count);
+                    self.terms_count += issued_count;
+                });
             }
-            let site = &mut self.sites[site_index];
-            let entry = PageEntry {
-                first_id: receipt.id.0 as u32,
-                first_serial: site.next_serial,
-                terms_count: self.terms_count,
-            };
-            if site
-                .entries
-                .last()
-                .is_none_or(|last| last.get_page() != entry.get_page())
-            {
-                site.entries.push(entry);
-            }
-            let issued_count = u32::from(receipt.terms_index == self.terms_count);
-            site.next_serial += issued_count;
-            self.terms_count += issued_count;
+            self.receipt_count = end;
         }
-        self.receipt_count = records.len();
     }
 
-    fn get_entries(&self, site: SiteId) -> &[PageEntry] {
-        self.sites
-            .get(site.0 as usize)
-            .map_or(&[], |site| &site.entries)
+    #[inline]
+    fn add_pages(&mut self, site: SiteId, chunk_index: usize, pages: u64, issued_count: u32) {
+        if site.0 as usize >= self.sites.len() {
+            self.sites
+                .resize_with(site.0 as usize + 1, SiteEntries::default);
+        }
+        let (site, chunk_index) = (&mut self.sites[site.0 as usize], chunk_index as u32);
+        match site.entries.last_mut() {
+            Some(last) if last.chunk_index == chunk_index => last.pages |= pages,
+            _ => site.entries.push(ChunkEntry {
+                chunk_index,
+                first_serial: site.next_serial,
+                pages,
+            }),
+        }
+        site.next_serial += issued_count;
     }
 
-    pub(super) fn find_issued_receipt(
-        &self,
-        records: &[ReceiptRecord],
-        site: SiteId,
-        serial: u64,
-    ) -> Option<ReceiptId> {
-        let entries = self.get_entries(site);
-        let end = entries.partition_point(|entry| u64::from(entry.first_serial) <= serial);
-        let entry = entries[..end].last()?;
-        let mut terms_count = entry.terms_count;
-        let mut issued = entry.iterate_receipts(records).filter(|receipt| {
-            let is_issued = receipt.terms_index == terms_count;
-            terms_count += u32::from(is_issued);
-            is_issued && receipt.site == site
-        });
-        let skipped_count = usize::try_from(serial - u64::from(entry.first_serial)).ok()?;
-        Some(issued.nth(skipped_count)?.id)
+    /// Returns the number of receipts that all sites issued before the page of receipt `index`.
+    pub(crate) fn count_earlier_terms(&self, index: usize) -> u32 {
+        self.terms_counts[index / SITE_PAGE_LENGTH]
     }
 
-    /// Returns the receipts of `site` from `first` on, within the first page that has any.
-    pub(super) fn copy_next_page(
-        &self,
-        records: &[ReceiptRecord],
-        site: SiteId,
-        first: ReceiptId,
-    ) -> Vec<Receipt> {
-        let entries = self.get_entries(site);
-        let start = entries
-            .partition_point(|entry| (entry.get_page() as u64) < first.0 / PAGE_LENGTH as u64);
-        let is_listed = |receipt: &Receipt| receipt.site == site && receipt.id >= first;
-        (entries[start..].iter())
-            .map(|entry| Vec::from_iter(entry.iterate_receipts(records).filter(is_listed)))
-            .find(|receipts| !receipts.is_empty())
-            .unwrap_or_default()
+    /// Returns the entry of the chunk in which `site` issued `serial`.
+    pub(super) fn find_serial(&self, site: SiteId, serial: u64) -> Option<ChunkEntry> {
+        let site =
+            (self.sites.get(site.0 as usize)).filter(|site| serial < site.next_serial.into())?;
+        let end = (site.entries).partition_point(|entry| u64::from(entry.first_serial) <= serial);
+        site.entries[..end].last().copied()
+    }
+
+    /// Returns the first entry of `site` from the chunk of `first` on.
+    pub(super) fn find_next_entry(&self, site: SiteId, first: ReceiptId) -> Option<ChunkEntry> {
+        let entries = &self.sites.get(site.0 as usize)?.entries;
+        let start = entries.partition_point(|entry| entry.get_end_id() <= first);
+        entries.get(start).copied()
     }
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_governance::{Governance, LeavesError};
-use vidalia_merkle::{Record, compute_root, hash_leaves, hash_records};
+use vidalia_merkle::{CHUNK_LEVEL, Record, compute_root, hash_leaves, hash_records};
 use vidalia_types::{Genesis, Hash, decode};
 use zerocopy::FromBytes;
 
@@ -34,7 +34,8 @@ impl Section {
             Self::Governance => 4,
             Self::Sites | Self::SystemTable => 7,
             Self::Accounts => 14,
-            Self::TermsHashes | Self::Receipts => 15,
+            Self::TermsHashes => 15,
+            Self::Receipts => CHUNK_LEVEL,
             Self::Results => 0,
         }
     }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_governance::Governance;
 use vidalia_storage::{
-    CHECKSUM_BYTES, File, FileFormat, HEADER_BYTES, StorageError, StorageResult, append_checksum,
-    strip_checksum,
+    CHECKSUM_BYTES, File, FileFormat, FileSystem, HEADER_BYTES, StorageError, StorageResult,
+    append_checksum, strip_checksum,
 };
 use vidalia_types::{Genesis, decode, encode};
 use zerocopy::{FromZeros, IntoBytes};
@@ -16,9 +16,10 @@ use super::{
     ChunkId, Manifest, Section, decode_governance,
     indexed::{ChunkIndex, INDEXED_FORMAT, Trailer},
     payload::{Payload, PayloadHeader},
-    pieces::{Encoding, Piece, read_receipts},
+    pieces::{Encoding, Piece, PrunedChunk, read_receipts},
+    verify_chunk,
 };
-use crate::{LedgerError, LedgerResult, records::ReceiptRecord};
+use crate::{LedgerError, LedgerResult, records::ReceiptRecord, retired::restore_chunk};
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"VDLASNAP",
@@ -246,24 +247,47 @@ impl SnapshotFile {
         })
     }
 
-    /// Returns chunk `id`. A missing chunk is a `Corrupt` error.
-    pub(super) fn read_chunk(&self, id: &ChunkId) -> StorageResult<Vec<u8>> {
-        let first = self.find_pieces(id)?[0];
-        if first.encoding == Encoding::Plain {
-            return first.payload.read_bytes(&*self.file);
+    /// Returns chunk `id`, with retired receipts from the directory `data`. A missing chunk is a
+    /// `Corrupt` error.
+    pub(super) fn read_chunk(&self, data: &dyn FileSystem, id: &ChunkId) -> StorageResult<Vec<u8>> {
+        if self.is_plain(id)? {
+            return self.read_plain_chunk(id);
         }
         let mut records = vec![ReceiptRecord::new_zeroed(); id.item_count as usize];
-        self.read_receipts(id, &mut records)?;
+        if let Some((chunk, _)) = self.read_receipts(id, &mut records)? {
+            records = restore_chunk(data, id.index as usize, &chunk)?;
+        }
         Ok(records.as_bytes().to_vec())
     }
 
-    /// Fills `records`, which has the length of the chunk of receipts `id`.
+    pub(super) fn is_plain(&self, id: &ChunkId) -> StorageResult<bool> {
+        Ok(self.find_pieces(id)?[0].encoding == Encoding::Plain)
+    }
+
+    fn read_plain_chunk(&self, id: &ChunkId) -> StorageResult<Vec<u8>> {
+        self.find_pieces(id)?[0].payload.read_bytes(&*self.file)
+    }
+
+    /// Fills `records`, which has the length of the chunk of receipts `id`, or returns that chunk if
+    /// it is pruned.
     pub(super) fn read_receipts(
         &self,
         id: &ChunkId,
         records: &mut [ReceiptRecord],
-    ) -> StorageResult<()> {
+    ) -> StorageResult<Option<PrunedChunk>> {
         read_receipts(&*self.file, self.find_pieces(id)?, records)
+    }
+
+    /// Returns whether this file's part of chunk `id` matches its hash.
+    pub(super) fn verify_chunk(&self, id: &ChunkId) -> StorageResult<bool> {
+        if self.is_plain(id)? {
+            return Ok(verify_chunk(id, &self.read_plain_chunk(id)?));
+        }
+        let mut records = vec![ReceiptRecord::new_zeroed(); id.item_count as usize];
+        Ok(match self.read_receipts(id, &mut records)? {
+            Some((chunk, _)) => chunk.compute_root(id.index as usize) == id.hash,
+            None => verify_chunk(id, records.as_bytes()),
+        })
     }
 
     pub(super) fn get_name_and_length(&self) -> (String, u64) {
@@ -284,7 +308,7 @@ impl SnapshotFile {
     ) -> LedgerResult<Vec<T>> {
         let mut items = Vec::new();
         for id in manifest.list_section(section) {
-            let chunk_items = decode_items(&self.read_chunk(&id)?);
+            let chunk_items = decode_items(&self.read_plain_chunk(&id)?);
             items.extend(chunk_items.ok_or(LedgerError::InvalidSnapshot { part: "a chunk" })?);
         }
         Ok(items)
@@ -296,7 +320,8 @@ impl SnapshotFile {
         manifest: &Manifest,
     ) -> LedgerResult<Governance> {
         let ids = manifest.list_section(Section::Governance);
-        let chunks: StorageResult<Vec<_>> = ids.iter().map(|id| self.read_chunk(id)).collect();
+        let chunks: StorageResult<Vec<_>> =
+            ids.iter().map(|id| self.read_plain_chunk(id)).collect();
         decode_governance(genesis, &chunks?)
     }
 }

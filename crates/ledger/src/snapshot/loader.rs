@@ -1,14 +1,16 @@
 //! Rebuilding a ledger from a snapshot and verifying it against the state root.
 
-use vidalia_merkle::{Frontier, Levels, Record, RecordTree, UndoValue, try_pipeline_tasks};
-use vidalia_storage::{LogReader, StorageError, StorageResult, TermsReader, TermsStore};
+use std::collections::BTreeSet;
+
+use vidalia_merkle::{Frontier, Levels, RecordTree, try_pipeline_tasks};
+use vidalia_storage::{LogReader, StorageError, TermsReader, TermsStore};
 use vidalia_types::{
-    BlockDigest, BlockRecord, Genesis, Parameters, SealedPeriods, TreeHead, limits::MAX_SITES,
+    BlockDigest, BlockRecord, Genesis, Parameters, SealedPeriods, limits::MAX_SITES,
 };
 use zerocopy::{FromZeros, IntoBytes};
 
 use super::{
-    ChunkId, Manifest, SNAPSHOT_SUFFIX, Section,
+    Manifest, SNAPSHOT_SUFFIX, Section,
     chunk::{decode_hashes, decode_values},
     directory::{discard_snapshot, format_name, list_numbers},
     file::{SnapshotFile, read_manifest},
@@ -19,7 +21,8 @@ use crate::{
     Ledger, LedgerContext, LedgerError, LedgerResult,
     error::check_snapshot_part,
     ledger::Origin,
-    records::{AccountRecord, ResultRecord},
+    records::{AccountRecord, ReceiptRecord, ResultRecord},
+    retired::{LoadedChunk, Receipts, load_receipts, place_chunk},
     state::{GovernanceTree, StateParts, SystemState},
     system_table::SystemTable,
     tables::{Tables, get_account_capacity, get_receipt_capacity},
@@ -141,7 +144,7 @@ impl<'a> Loader<'a> {
         let mut terms_store =
             TermsStore::open_from_segment(self.context.bulk.clone(), first_terms_segment)?;
         let governance = self.file.read_governance(self.genesis, manifest)?;
-        let mut tables = self.load_tables(
+        let (mut tables, missing_chunks) = self.load_tables(
             &terms_store.get_reader(),
             &governance.get_rules().parameters,
         )?;
@@ -178,6 +181,7 @@ impl<'a> Loader<'a> {
             tables,
             window,
             terms_store,
+            missing_chunks,
         })
     }
 
@@ -185,7 +189,7 @@ impl<'a> Loader<'a> {
         &self,
         terms_reader: &TermsReader,
         parameters: &Parameters,
-    ) -> LedgerResult<Tables> {
+    ) -> LedgerResult<(Tables, BTreeSet<usize>)> {
         let (manifest, summary) = (&self.manifest, &self.manifest.summary);
         let receipt_capacity = get_receipt_capacity(parameters) as usize;
         let account_capacity = get_account_capacity(parameters) as usize + MAX_SITES;
@@ -198,46 +202,60 @@ impl<'a> Loader<'a> {
             terms_levels.get_root() == summary.terms.root,
         )?;
         let sites = (self.file).read_section(manifest, Section::Sites, decode_values)?;
-        Ok(Tables::new(
-            self.context.genesis.clone(),
-            open_terms_tree(terms_reader, terms_levels, summary.terms.size)?,
-            sites,
-            self.load_records(
-                Section::Accounts,
-                &summary.accounts,
-                account_capacity,
-                |id, records: &mut [AccountRecord]| {
-                    self.file.read_chunk_into(id, records.as_mut_bytes())
-                },
-            )?,
-            self.load_records(
-                Section::Receipts,
-                &summary.receipts,
-                receipt_capacity,
-                |id, records| self.file.read_receipts(id, records),
-            )?,
+        let terms = open_terms_tree(terms_reader, terms_levels, summary.terms.size)?;
+        let accounts = self.load_accounts(account_capacity)?;
+        let Receipts {
+            tree,
+            summaries,
+            missing_chunks,
+        } = self.load_receipts(receipt_capacity)?;
+        let genesis = self.context.genesis.clone();
+        Ok((
+            Tables::new(genesis, terms, sites, accounts, (tree, summaries)),
+            missing_chunks,
         ))
     }
 
-    fn load_records<R: Record, U: UndoValue<R>>(
-        &self,
-        section: Section,
-        head: &TreeHead,
-        capacity: usize,
-        read_chunk: impl Fn(&ChunkId, &mut [R]) -> StorageResult<()> + Sync,
-    ) -> LedgerResult<RecordTree<R, U>> {
-        let chunks = self.manifest.list_section(section);
+    fn load_accounts(&self, capacity: usize) -> LedgerResult<RecordTree<AccountRecord>> {
+        let chunks = self.manifest.list_section(Section::Accounts);
+        let (count, level) = (
+            self.manifest.summary.accounts.size,
+            Section::Accounts.get_chunk_level(),
+        );
         RecordTree::fill_records(
-            head.size as usize,
+            count as usize,
             capacity,
-            section.get_chunk_level(),
-            |index, records: &mut [R]| {
-                if (index + 1).is_multiple_of(EVICTION_INTERVAL_CHUNKS) {
-                    self.file.evict_cached_pages();
-                }
-                Ok(read_chunk(&chunks[index], records)?)
+            level,
+            |index, records: &mut [AccountRecord]| {
+                Ok(self
+                    .file
+                    .read_chunk_into(&chunks[index], records.as_mut_bytes())?)
             },
         )
+    }
+
+    /// Prunes the plain chunks, which state sync or an earlier release has stored, as it reads them.
+    fn load_receipts(&self, capacity: usize) -> LedgerResult<Receipts> {
+        let (data, chunks) = (
+            &*self.context.data,
+            self.manifest.list_section(Section::Receipts),
+        );
+        let count = self.manifest.summary.receipts.size as usize;
+        load_receipts(data, (count, capacity), |index, destination| {
+            let id = &chunks[index];
+            if (index + 1).is_multiple_of(EVICTION_INTERVAL_CHUNKS) {
+                self.file.evict_cached_pages();
+            }
+            if self.file.is_plain(id)? {
+                let mut records = vec![ReceiptRecord::new_zeroed(); destination.len()];
+                self.file.read_receipts(id, &mut records)?;
+                return place_chunk(data, (index, Some(id.hash)), records, destination);
+            }
+            Ok(match self.file.read_receipts(id, destination)? {
+                Some((chunk, summary)) => LoadedChunk::Sparse(chunk, summary),
+                None => LoadedChunk::from_dense_records(destination),
+            })
+        })
     }
 
     fn load_window(

@@ -183,7 +183,7 @@ impl Manifest {
     }
 
     /// Returns the chunks of `section` in ascending order.
-    pub(crate) fn list_section(&self, section: Section) -> Vec<ChunkId> {
+    pub fn list_section(&self, section: Section) -> Vec<ChunkId> {
         let mut chunks = self.list_chunks();
         chunks.retain(|id| id.section == section);
         chunks

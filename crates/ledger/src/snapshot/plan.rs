@@ -1,6 +1,7 @@
 //! Decides what a snapshot writes: only the changes since the older snapshot, whose file it then
 //! extends, or everything.
 
+use vidalia_merkle::CHUNK_LENGTH;
 use vidalia_storage::{StorageResult, ignore_corruption};
 
 use super::{
@@ -8,9 +9,9 @@ use super::{
     directory::{format_name, list_numbers},
     file::{SnapshotFile, read_manifest},
     payload::Payload,
-    pieces::Piece,
+    pieces::{Encoding, Piece},
 };
-use crate::shared_state::SharedState;
+use crate::{retired::is_pruning_likely, shared_state::SharedState};
 
 /// Each snapshot reads back about this much of what it reuses, so that no damage stays for ever.
 const SCRUBBED_BYTES: u64 = 16 << 20;
@@ -18,6 +19,9 @@ const SCRUBBED_BYTES: u64 = 16 << 20;
 const MAX_PATCH_DIVISOR: usize = 2;
 /// The typical length of a receipt in a patch.
 const PATCH_BYTES_PER_RECEIPT: u64 = 14;
+/// The length of a pruned chunk without a record, and the most that a record and its hashes add.
+const EMPTY_CHUNK_BYTES: u64 = 12 << 10;
+const BYTES_PER_HELD_RECEIPT: u64 = 224;
 
 /// How one chunk is stored.
 pub(super) struct ChunkTask {
@@ -27,26 +31,59 @@ pub(super) struct ChunkTask {
     /// The ascending offsets of the receipts that have changed since `pieces`.
     pub(super) offsets: Vec<u16>,
     pub(super) should_verify: bool,
+    pub(super) should_prune: bool,
+    /// The number of records in memory, if the chunk is pruned.
+    held_count: Option<u16>,
 }
 
 impl ChunkTask {
-    fn new(id: ChunkId) -> Self {
+    /// `seed` selects the receipts that are sampled.
+    fn new(shared: &SharedState, id: ChunkId, seed: usize) -> Self {
+        let is_prunable = id.section == Section::Receipts && id.item_count as usize == CHUNK_LENGTH;
+        let tables = is_prunable.then(|| shared.tables.read());
+        let tree = tables.as_ref().map(|tables| &tables.receipts);
+        let chunk = tree.and_then(|tree| tree.find_sparse_chunk(id.get_range().start));
         Self {
             id,
             pieces: Vec::new(),
             offsets: Vec::new(),
             should_verify: false,
+            should_prune: tree.is_some_and(|tree| is_pruning_likely(tree, id.index as usize, seed)),
+            held_count: chunk.map(|chunk| chunk.get_parts().1.len() as u16),
+        }
+    }
+
+    /// Returns about the length of the chunk in memory.
+    fn estimate_bytes(&self) -> u64 {
+        let sparse_bytes = |count| EMPTY_CHUNK_BYTES + BYTES_PER_HELD_RECEIPT * u64::from(count);
+        (self.held_count.map_or(u64::MAX, sparse_bytes)).min(self.id.estimate_bytes())
+    }
+
+    /// Returns whether `pieces` have exactly the records that memory has.
+    fn matches_pruning(&self, pieces: &[Piece]) -> bool {
+        match pieces[0].encoding {
+            Encoding::Sparse(count) => self.held_count == Some(count),
+            _ => self.held_count.is_none(),
         }
     }
 
     /// Returns about how many bytes of memory the task processes.
     pub(super) fn estimate_work(&self) -> u64 {
-        match self.pieces.is_empty() || self.should_verify {
-            true => self.id.estimate_bytes(),
+        if self.should_prune || self.should_verify {
+            self.id.estimate_bytes()
+        } else if self.pieces.is_empty() {
+            self.estimate_bytes()
+        } else {
             // Each is a cache miss.
-            false => 128 * self.offsets.len() as u64,
+            128 * self.offsets.len() as u64
         }
     }
+}
+
+/// Returns a number that differs between snapshots and not between runs.
+fn derive_seed(manifest: &Manifest) -> usize {
+    let [first, second, ..] = manifest.summary.compute_root().0;
+    u16::from_le_bytes([first, second]).into()
 }
 
 /// The snapshot whose file is extended.
@@ -63,10 +100,11 @@ pub(super) struct Plan {
 }
 
 impl Plan {
-    pub(super) fn for_new_file(manifest: &Manifest) -> Self {
+    pub(super) fn for_new_file(shared: &SharedState, manifest: &Manifest) -> Self {
+        let (chunks, seed) = (manifest.list_chunks().into_iter(), derive_seed(manifest));
         Self {
             base: None,
-            tasks: Vec::from_iter(manifest.list_chunks().into_iter().map(ChunkTask::new)),
+            tasks: chunks.map(|id| ChunkTask::new(shared, id, seed)).collect(),
         }
     }
 
@@ -79,7 +117,7 @@ impl Plan {
         let plan = ignore_corruption(plan_extension(shared, manifest, max_length_percent))?;
         Ok(plan
             .flatten()
-            .unwrap_or_else(|| Self::for_new_file(manifest)))
+            .unwrap_or_else(|| Self::for_new_file(shared, manifest)))
     }
 }
 
@@ -115,12 +153,13 @@ fn plan_extension(
         return Ok(None);
     };
     let mut changes = list_changes(shared, &base, manifest);
-    let Plan { mut tasks, .. } = Plan::for_new_file(manifest);
+    let Plan { mut tasks, .. } = Plan::for_new_file(shared, manifest);
     let mut new_file_bytes = trailer.terms_roots.get_length();
     let mut added_bytes = 0;
     for task in &mut tasks {
-        let (id, stored) = (task.id, file.find_position(&task.id));
-        let full_bytes = stored.map_or(id.estimate_bytes(), |(_, pieces)| {
+        let id = task.id;
+        let stored = (file.find_position(&id)).filter(|(_, pieces)| task.matches_pruning(pieces));
+        let full_bytes = stored.map_or(task.estimate_bytes(), |(_, pieces)| {
             pieces[0].payload.get_length()
         });
         if let Some((stored_id, pieces)) = stored {
@@ -144,10 +183,7 @@ fn plan_extension(
         };
     }
     let stride = (new_file_bytes / SCRUBBED_BYTES).max(1) as usize;
-    let [first, second, ..] = manifest.summary.compute_root().0;
-    let scrubbed = tasks
-        .iter_mut()
-        .skip(usize::from(u16::from_le_bytes([first, second])) % stride);
+    let scrubbed = tasks.iter_mut().skip(derive_seed(manifest) % stride);
     (scrubbed.step_by(stride)).for_each(|task| task.should_verify = true);
     let (_, length) = file.get_name_and_length();
     let terms_roots = (base.terms_roots == manifest.terms_roots).then_some(trailer.terms_roots);

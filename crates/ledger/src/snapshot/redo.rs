@@ -148,7 +148,7 @@ impl<'a> Redo<'a> {
             let account_count = tables.accounts.get_records().len();
             system.counts = Some(CountsCommitment {
                 state_root: digest.record.parent_state_root,
-                counts: build_counts_tree(account_count, tables.receipts.get_records()).get_head(),
+                counts: build_counts_tree(account_count, &tables.receipts).get_head(),
             });
         }
         // A request with an extension has committed only if the system tree had the counts.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use vidalia_storage::{File, StorageResult, ignore_corruption};
+use vidalia_storage::{File, FileSystem, StorageResult, ignore_corruption};
 
 use super::{
     ChunkId, Manifest, SNAPSHOT_SUFFIX,
@@ -45,6 +45,7 @@ pub fn read_served_manifests(context: &LedgerContext) -> LedgerResult<Vec<Manife
 /// The chunks of all snapshot files that existed at `open`. A pruned file stays readable, and
 /// occupies its disk space, until the source is dropped.
 pub struct ChunkSource {
+    data: Arc<dyn FileSystem>,
     files: Vec<SnapshotFile>,
 }
 
@@ -52,15 +53,23 @@ impl ChunkSource {
     pub fn open(context: &LedgerContext) -> LedgerResult<Self> {
         let suffixes = [PARTIAL_SUFFIX, SNAPSHOT_SUFFIX, DISCARDED_SUFFIX];
         Ok(Self {
+            data: context.data.clone(),
             files: read_files(context, &suffixes, SnapshotFile::open)?,
         })
     }
 
     /// Returns one source for each file, newest first, with the file's name and length.
     pub fn split_files(self) -> impl Iterator<Item = (String, u64, Self)> {
-        self.files.into_iter().map(|file| {
+        self.files.into_iter().map(move |file| {
             let (name, length) = file.get_name_and_length();
-            (name, length, Self { files: vec![file] })
+            (
+                name,
+                length,
+                Self {
+                    data: self.data.clone(),
+                    files: vec![file],
+                },
+            )
         })
     }
 
@@ -69,7 +78,7 @@ impl ChunkSource {
         let mut results = self
             .files
             .iter()
-            .map(|file| ignore_corruption(file.read_chunk(id)));
+            .map(|file| ignore_corruption(file.read_chunk(&*self.data, id)));
         Ok(results.find_map(Result::transpose).transpose()?)
     }
 }

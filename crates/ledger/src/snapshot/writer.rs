@@ -12,13 +12,13 @@ use super::{
     directory::{PARTIAL_SUFFIX, format_name, list_numbers, publish_snapshot, remove_files},
     file::SnapshotFile,
     indexed::INDEXED_FORMAT,
-    pieces::{Encoding, Piece, encode_patch},
+    pieces::{Encoding, Piece, encode_patch, encode_sparse_chunk},
     plan::{Base, ChunkTask, Plan},
-    verify_chunk,
 };
 use crate::{
     LedgerResult,
     packing::pack_records,
+    retired::Pruner,
     shared_state::SharedState,
     terms::{TERMS_CHUNK_LEVEL, TERMS_GROUP_LEVEL},
     views::SnapshotView,
@@ -36,6 +36,7 @@ pub struct SnapshotWriter {
     manifest: Manifest,
     base: Option<Base>,
     steps: VecDeque<Vec<ChunkTask>>,
+    pruner: Pruner,
     /// The file and the governance leaves, from the first step on.
     output: Option<(SnapshotFile, Vec<Vec<u8>>)>,
 }
@@ -70,6 +71,7 @@ impl SnapshotWriter {
             manifest,
             base,
             steps: divide_tasks(tasks),
+            pruner: Pruner::default(),
             output: None,
         })
     }
@@ -120,7 +122,8 @@ impl SnapshotWriter {
                     output = Some(SnapshotFile::new(file, base.length));
                 }
                 _ => {
-                    self.steps = divide_tasks(Plan::for_new_file(&self.manifest).tasks);
+                    self.steps =
+                        divide_tasks(Plan::for_new_file(&self.shared, &self.manifest).tasks);
                     self.base = None;
                 }
             }
@@ -154,30 +157,44 @@ impl SnapshotWriter {
         Ok(())
     }
 
+    /// Returns the patch of `task`, unless one of its receipts is not in memory.
+    fn build_patch(&self, task: &ChunkTask) -> Option<Vec<u8>> {
+        let (start, tables) = (task.id.get_range().start, self.shared.tables.read());
+        let indexes = (task.offsets.iter()).map(|offset| start + usize::from(*offset));
+        let mut records = (indexes.map(|index| Some((index, *tables.receipts.get_record(index)?))))
+            .collect::<Option<Vec<_>>>()?;
+        (tables.receipts).restore_records(&self.view.state.receipts, &mut records);
+        drop(tables);
+        let records = Vec::from_iter(records.into_iter().map(|(_, record)| record));
+        Some(encode_patch(&task.offsets, &records))
+    }
+
     fn write_chunk(
-        &self,
+        &mut self,
         file: &mut SnapshotFile,
         governance_leaves: &[Vec<u8>],
-        task: ChunkTask,
+        mut task: ChunkTask,
     ) -> LedgerResult<()> {
-        let (id, mut pieces) = (task.id, task.pieces);
-        if !task.offsets.is_empty() {
-            let start = id.get_range().start;
-            let indexes =
-                Vec::from_iter((task.offsets.iter()).map(|offset| start + usize::from(*offset)));
-            let records = (self.shared.tables.read().receipts)
-                .gather_records(&self.view.state.receipts, &indexes);
-            pieces.push(Piece {
-                encoding: Encoding::Patch,
-                payload: file.append_payload(&encode_patch(&task.offsets, &records))?,
-            });
+        let id = task.id;
+        if task.should_prune
+            && (self.pruner).try_prune_chunk(&self.shared, &self.view.state, &id)?
+        {
+            task.pieces.clear();
+        } else if !task.offsets.is_empty() {
+            match self.build_patch(&task) {
+                Some(patch) => task.pieces.push(Piece {
+                    encoding: Encoding::Patch,
+                    payload: file.append_payload(&patch)?,
+                }),
+                None => task.pieces.clear(),
+            }
         }
-        if !pieces.is_empty() {
-            file.set_pieces(id, pieces);
-            if !task.should_verify
-                || ignore_corruption(file.read_chunk(&id))?
-                    .is_some_and(|bytes| verify_chunk(&id, &bytes))
-            {
+        if task.should_verify && id.section == Section::Receipts {
+            self.shared.scrub_file(id.index as usize)?;
+        }
+        if !task.pieces.is_empty() {
+            file.set_pieces(id, task.pieces);
+            if !task.should_verify || ignore_corruption(file.verify_chunk(&id))? == Some(true) {
                 return Ok(());
             }
             tracing::warn!(section = ?id.section, index = id.index, "rewriting a damaged chunk");
@@ -269,7 +286,17 @@ fn encode_chunk(
             nodes.into_iter().flat_map(|node| node.0).collect()
         }
         Section::Receipts => {
-            let records = (shared.tables.read().receipts).copy_records(&state.receipts, range);
+            let (chunk_index, tables) = (id.index as usize, shared.tables.read());
+            if let Some(chunk) = tables
+                .receipts
+                .copy_sparse_chunk(&state.receipts, chunk_index)
+            {
+                let summary = tables.summaries[&chunk_index].clone();
+                drop(tables);
+                return encode_sparse_chunk(&chunk, &summary);
+            }
+            let records = tables.receipts.copy_records(&state.receipts, range);
+            drop(tables);
             let mut bytes = Vec::new();
             pack_records(&records, &mut bytes);
             return (Encoding::Packed, bytes);

@@ -283,7 +283,7 @@ impl Harness {
     }
 
     pub fn get_receipt(&self, id: u64) -> Receipt {
-        self.reader.get_receipt(ReceiptId(id)).unwrap()
+        self.reader.get_receipt(ReceiptId(id)).unwrap().unwrap()
     }
 
     /// Returns the proof of receipt `id` after verifying its paths.

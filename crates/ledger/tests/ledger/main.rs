@@ -16,6 +16,7 @@ mod operations;
 mod proofs;
 mod queries;
 mod redo;
+mod retired;
 mod snapshots;
 mod splits;
 mod sync;

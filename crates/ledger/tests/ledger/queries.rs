@@ -53,7 +53,10 @@ fn check_site(reader: &LedgerReader, tables: &Tables, site: &Site) {
             .iter()
             .find(|receipt| tables.terms[receipt.terms_index as usize].serial == serial);
         assert_eq!(
-            reader.find_issued_receipt(site.id, serial),
+            reader
+                .find_issued_receipts(site.id, serial, 1)
+                .unwrap()
+                .pop(),
             issued.map(|receipt| receipt.id)
         );
     }
@@ -188,7 +191,8 @@ fn find_height_of_each_version_until_it_is_64_seconds_old() {
         let found = harness
             .ledger
             .get_reader()
-            .find_version_height(ReceiptId(id));
+            .find_version_height(ReceiptId(id))
+            .unwrap();
         found.map(|found| (found.version, found.height.0, found.is_exact))
     };
     harness.expect_outcome(1, build_transfer(1, 0, 2), Outcome::Committed);

@@ -312,8 +312,8 @@ async fn read_change_page(
 fn add_receipt_fields(ledger: &LedgerReader, page: &mut ChangePage) -> HistoryResult<()> {
     for change in &mut page.changes {
         if let Some(id) = change.receipt {
-            let receipt = ledger
-                .get_receipt(id)
+            // A damaged file is being repaired, and another operator can answer meanwhile.
+            let receipt = (ledger.get_receipt(id).ok().flatten())
                 .ok_or(HistoryError::Behind(change.height))?;
             change.set_receipt_fields(&receipt);
         }
@@ -327,11 +327,7 @@ async fn get_receipt_history(
     query: ChangesQuery,
 ) -> ApiResult<Response> {
     let index = api.history.get_index()?;
-    let has_receipt = || {
-        api.run_read(0, move |api| {
-            Ok(api.get_ledger()?.get_receipt(id).is_some())
-        })
-    };
+    let has_receipt = || api.run_read(0, move |api| Ok(api.get_ledger()?.has_receipt(id)));
     if !has_receipt().await? {
         api.wait_for_recent_block(0).await?;
         if !has_receipt().await? {

@@ -235,16 +235,15 @@ pub fn find_issued_receipts(
     site: SiteId,
     serials: SerialRange,
 ) -> ApiResult<Vec<ReceiptId>> {
-    let find_receipt = |serial| {
-        ledger.find_issued_receipt(site, serial).ok_or_else(|| {
-            let message = format!("site {site} has not issued serial {serial}");
-            ApiError::new(ErrorCode::NotFound, message)
-        })
-    };
-    (serials.first_serial..=u64::MAX)
-        .take(serials.count as usize)
-        .map(find_receipt)
-        .collect()
+    let count = serials.count as usize;
+    let ids = (ledger.find_issued_receipts(site, serials.first_serial, count))
+        .map_err(ReadError::from)?;
+    if ids.len() < count {
+        let serial = serials.first_serial + ids.len() as u64;
+        let message = format!("site {site} has not issued serial {serial}");
+        return Err(ApiError::new(ErrorCode::NotFound, message));
+    }
+    Ok(ids)
 }
 
 pub fn build_unproved_response(value: impl Serialize) -> Response {
@@ -255,10 +254,14 @@ pub fn build_unproved_response(value: impl Serialize) -> Response {
 async fn read_record<T: Serialize + Send + 'static>(
     api: &Api,
     description: String,
-    read: impl FnOnce(&LedgerReader) -> Option<T> + Send + 'static,
+    read: impl FnOnce(&LedgerReader) -> LedgerResult<Option<T>> + Send + 'static,
 ) -> ApiResult<Response> {
     api.wait_for_recent_block(MAX_RECORD_AGE_MS).await?;
-    let record = api.run_read(0, |api| Ok(read(&api.get_ledger()?))).await?;
+    let record = api
+        .run_read(0, |api| {
+            Ok(read(&api.get_ledger()?).map_err(ReadError::from)?)
+        })
+        .await?;
     record
         .map(build_unproved_response)
         .ok_or_else(|| ApiError::new(ErrorCode::NotFound, format!("{description} does not exist")))
@@ -279,14 +282,14 @@ pub async fn get_receipt(State(api): State<Api>, Path(id): Path<ReceiptId>) -> A
 
 pub async fn get_account(State(api): State<Api>, Path(id): Path<AccountId>) -> ApiResult<Response> {
     read_record(&api, format!("account {id}"), move |ledger| {
-        ledger.get_account(id)
+        Ok(ledger.get_account(id))
     })
     .await
 }
 
 pub async fn get_site(State(api): State<Api>, Path(id): Path<SiteId>) -> ApiResult<Response> {
     read_record(&api, format!("site {id}"), move |ledger| {
-        ledger.get_site(id)
+        Ok(ledger.get_site(id))
     })
     .await
 }
@@ -302,7 +305,8 @@ pub async fn get_receipts(State(api): State<Api>, body: Body) -> ApiResult<Respo
         let receipts = receipts
             .into_iter()
             .map(|id| ledger.get_receipt(id))
-            .collect();
+            .collect::<Result<_, _>>()
+            .map_err(ReadError::from)?;
         Ok(format.build_response(&ReceiptsResponse { receipts }))
     })
     .await

@@ -2,6 +2,7 @@
 
 use axum::{extract::State, response::Response};
 use vidalia_ledger::VersionHeight;
+use vidalia_replica::ReadError;
 use vidalia_types::{
     ReceiptId,
     api::ReceiptsRequest,
@@ -24,7 +25,9 @@ pub async fn get_version_ages(State(api): State<Api>, body: Body) -> ApiResult<R
     reserve_call_memory(receipts.capacity() * size_of::<ReceiptId>())?;
     api.run_read(receipts.len() / AGES_PER_PROOF, move |api| {
         let ledger = api.get_ledger()?;
-        let changes = Vec::from_iter(receipts.iter().map(|id| ledger.find_version_height(*id)));
+        let changes = (receipts.iter().map(|id| ledger.find_version_height(*id)))
+            .collect::<Result<Vec<_>, _>>()
+            .map_err(ReadError::from)?;
         // The client counts the time from this reading on as the delay of the response.
         let now_ms = api.core.clock.get_now().monotonic_ms;
         let get_age = |change| api.compute_version_age(change, now_ms);

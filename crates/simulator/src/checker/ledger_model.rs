@@ -38,6 +38,7 @@ pub struct ModelResult {
 
 /// The history of every receipt and request.
 pub struct LedgerModel {
+    genesis_state: TestState,
     /// For each receipt, its states and the heights from which they hold, oldest first.
     histories: Vec<Vec<(Height, Holding)>>,
     results: BTreeMap<RequestId, ModelResult>,
@@ -58,6 +59,7 @@ impl LedgerModel {
             )]
         };
         Self {
+            genesis_state: *state,
             histories: (0..state.receipt_count).map(build_history).collect(),
             results: BTreeMap::new(),
             excluded_expiries_ms: Vec::new(),
@@ -67,6 +69,20 @@ impl LedgerModel {
     /// Returns the number of receipts, which is also the next serial number of the only site.
     pub fn get_receipt_count(&self) -> u64 {
         self.histories.len() as u64
+    }
+
+    /// Maps a uniform `id` to a receipt that is mostly active.
+    pub fn choose_receipt(&self, ReceiptId(id): ReceiptId) -> ReceiptId {
+        let (first_recent, stride) = (
+            self.genesis_state.get_first_recent_id(),
+            self.genesis_state.get_old_stride(),
+        );
+        ReceiptId(match id % 10 {
+            _ if id >= first_recent => id,
+            0 => id,
+            1..4 => id / stride * stride,
+            _ => first_recent + id % (self.get_receipt_count() - first_recent),
+        })
     }
 
     /// Returns the state of `receipt` after the block at `height`.
@@ -153,7 +169,10 @@ impl LedgerModel {
                 pledgee,
                 version: old.version + 1,
             };
-            (is_authorized && old.version == receipt.version).then_some((receipt.id, new))
+            (is_authorized
+                && old.version == receipt.version
+                && self.genesis_state.is_active(receipt.id))
+            .then_some((receipt.id, new))
         };
         match operation {
             Operation::Transfer { receipt, to } => change_receipt(receipt, Some(*to), None),

@@ -63,7 +63,7 @@ impl Cluster<'_> {
         }
         let (model, rng) = (self.checker.get_model(), &mut self.rng);
         let to = AccountId(rng.random_range(0..TEST_STATE.account_count));
-        let id = ReceiptId(rng.random_range(0..model.get_receipt_count()));
+        let id = model.choose_receipt(ReceiptId(rng.random_range(0..model.get_receipt_count())));
         let holding = model
             .get_holding(id, Height(u64::MAX))
             .expect("the receipt exists");

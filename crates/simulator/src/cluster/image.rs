@@ -33,6 +33,14 @@ pub(super) const LOAD_TEST_STATE: TestState = TestState {
     ..TEST_STATE
 };
 
+/// Two issues complete the first chunk.
+const RETIRED_TEST_STATE: TestState = TestState {
+    receipt_count: 32_766,
+    terms_bytes: 0,
+    active_receipt_count: Some(20),
+    ..TEST_STATE
+};
+
 /// The disks of all operators at one moment.
 pub(super) struct Image {
     pub genesis: Arc<Genesis>,
@@ -106,7 +114,10 @@ pub(super) fn create_registry(setup: Setup, adjust_genesis: impl FnOnce(&mut Gen
         parameters,
         operators,
         sites: Vec::new(),
-        test_state: Some(TEST_STATE),
+        test_state: Some(match setup.has_retired_receipts {
+            true => RETIRED_TEST_STATE,
+            false => TEST_STATE,
+        }),
     };
     if let Some(request_weight) = setup.request_weight {
         prepare_load_test(&mut genesis, &disks, request_weight);

@@ -86,7 +86,7 @@ fn draw_scenario(seed: u64, rng: &mut ChaCha8Rng) -> Result<Scenario, Violation>
         } else {
             ProtocolVersion::NEWEST
         },
-        ..Setup::new(founder_count)
+        ..Setup::for_seed(seed, founder_count)
     };
     let mut scenario = Scenario {
         should_prune_history: rng.random_ratio(1, 4),

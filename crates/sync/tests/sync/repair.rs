@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use vidalia_crypto::Bls;
 use vidalia_ledger::{Ledger, LedgerError};
-use vidalia_storage::{LogReader, SEGMENT_TERMS, write_terms_segment};
+use vidalia_storage::{FileSystem, LogReader, SEGMENT_TERMS, write_terms_segment};
 use vidalia_sync::RepairClient;
 use vidalia_types::*;
 
@@ -53,6 +53,34 @@ fn repair_terms_that_a_proof_finds_corrupt() {
             prove_receipt(&source.ledger).unwrap()
         );
     }
+    assert!(!client.is_rebuild_required());
+}
+
+#[test]
+fn repair_corrupt_and_missing_files_of_retired_receipts() {
+    let source = Source::create_with_retired_receipts();
+    let disk = source.disk.copy_files();
+    assert!(disk.files.flip_bit("retired/receipts-000000", 9_000));
+    disk.files.remove_file("retired/receipts-000002").unwrap();
+    let (ledger, mut client) = start_client(&disk, disk.open_log().get_reader());
+    let checkpoint = source.checkpoint.unwrap();
+    let prove_receipts = |ledger: &Ledger| {
+        [1, 70_001].map(|id| {
+            ledger
+                .get_reader()
+                .prove_receipt(&checkpoint, ReceiptId(id))
+                .ok()
+        })
+    };
+    assert_eq!(prove_receipts(&ledger), [None, None]);
+    let mut network = Network::new(&source, &[FlipBits, Deny, Stall], 0);
+    network.run_until(&mut client, |_, _| {
+        ledger.get_reader().count_damaged_files() == 0
+    });
+    assert_eq!(
+        prove_receipts(&ledger).map(Option::unwrap),
+        prove_receipts(&source.ledger).map(Option::unwrap)
+    );
     assert!(!client.is_rebuild_required());
 }
 

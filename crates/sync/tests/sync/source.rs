@@ -69,7 +69,9 @@ impl Disk {
     }
 }
 
-static GENESIS_DISK: LazyLock<Disk> = LazyLock::new(|| {
+static GENESIS_DISK: LazyLock<Disk> = LazyLock::new(|| create_genesis_disk(None));
+
+fn create_genesis_disk(active_receipt_count: Option<u64>) -> Disk {
     let mut genesis = derive_genesis(OPERATOR_COUNT);
     genesis.parameters.receipt_capacity = 2 * RECEIPT_COUNT;
     genesis.parameters.account_capacity = 100;
@@ -79,12 +81,12 @@ static GENESIS_DISK: LazyLock<Disk> = LazyLock::new(|| {
         account_count: 4,
         terms_bytes: 16,
         has_incompressible_terms: true,
-        active_receipt_count: None,
+        active_receipt_count,
     });
     let disk = Disk::new(Arc::new(genesis), MemoryFileSystem::new());
     write_test_state(&disk.context, |_, _| {}).unwrap();
     disk
-});
+}
 
 pub fn get_group_key() -> BlsPublicKey {
     derive_group_secret().get_public_key()
@@ -104,7 +106,10 @@ pub struct Source {
 impl Source {
     /// Returns an operator with only the genesis state.
     pub fn create_at_genesis() -> Self {
-        let disk = GENESIS_DISK.copy_files();
+        Self::load(GENESIS_DISK.copy_files())
+    }
+
+    fn load(disk: Disk) -> Self {
         Self {
             ledger: Ledger::load(&disk.context).unwrap().unwrap(),
             log: disk.open_log(),
@@ -118,7 +123,15 @@ impl Source {
 
     /// Returns an operator that has a group key and a signed snapshot.
     pub fn create_with_snapshot() -> Self {
-        let mut source = Self::create_at_genesis();
+        Self::sign_first_snapshot(Self::create_at_genesis())
+    }
+
+    /// Like `create_with_snapshot`, with most receipts on disk.
+    pub fn create_with_retired_receipts() -> Self {
+        Self::sign_first_snapshot(Self::load(create_genesis_disk(Some(1_000))))
+    }
+
+    fn sign_first_snapshot(mut source: Self) -> Self {
         source.execute_requests(&[], false);
         source.complete_ceremony();
         source.issue_receipts(10);
@@ -248,7 +261,7 @@ impl Source {
     pub fn issue_receipts(&mut self, receipt_count: u64) {
         let reader = self.ledger.get_reader();
         let first_serial = reader.get_site(SiteId(0)).unwrap().next_serial;
-        let commodity = reader.get_receipt(ReceiptId(0)).unwrap().commodity;
+        let commodity = reader.get_receipt(ReceiptId(0)).unwrap().unwrap().commodity;
         self.execute_operations((first_serial..first_serial + receipt_count).map(|serial| {
             Operation::Issue(Box::new(Issuance {
                 site: SiteId(0),

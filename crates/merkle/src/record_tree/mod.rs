@@ -1,29 +1,32 @@
 //! A mutable array of records under an incrementally updated tree.
 
-use std::{convert::Infallible, ops::Range, sync::Arc};
+mod past;
+mod pruning;
+
+use std::{convert::Infallible, ops::Range};
 
 use prefetch_index::prefetch_index;
-use vidalia_types::{Hash, TreeHead};
+use vidalia_types::TreeHead;
 
 use crate::{
-    Levels, Page, PinnedRecord, Record, TreeView, hash_groups, hash_records,
+    CHUNK_LENGTH, CHUNK_LEVEL, Levels, Record, SparseChunk, TreeView, hash_groups, hash_records,
     hashing::hash_messages,
     large_array::LargeArray,
     levels::store_hashes,
+    sparse::PAGE_LEVEL,
+    subtree::Nodes,
     try_map_tasks,
     undo::{UndoLog, UndoValue, sort_first_entries},
-    view::REUSE_LEVEL,
+    view::MIN_PAGE_LEVEL,
 };
 
 /// Initial limit of the base level, which limits all levels to 1.6 GB. See `journal/state-tree.md`.
 const MAX_BASE_NODES: usize = 24 << 20;
-/// One task of the first commit hashes `2^TASK_LEVEL` records.
-const TASK_LEVEL: u32 = 15;
 const CACHE_LINE_BYTES: usize = 64;
 
-/// Returns the lowest level that a tree of `size` records stores.
+/// Returns the lowest level that a tree with `size` records in dense chunks stores.
 fn choose_base_level(size: usize, max_base_nodes: usize) -> u32 {
-    ((1..REUSE_LEVEL).find(|level| size >> level <= max_base_nodes)).unwrap_or(REUSE_LEVEL)
+    ((1..MIN_PAGE_LEVEL).find(|level| size >> level <= max_base_nodes)).unwrap_or(MIN_PAGE_LEVEL)
 }
 
 /// A point within the uncommitted changes of a [`RecordTree`].
@@ -36,7 +39,11 @@ pub struct Savepoint {
 /// At most `2^32` records and their tree. Changes are visible at once, and enter the tree at
 /// `commit`. Views are created and read only while no change is uncommitted.
 pub struct RecordTree<R, U = R> {
+    /// The ranges of sparse chunks occupy no memory, here and in the levels below `PAGE_LEVEL`.
     records: LargeArray<R>,
+    /// Ends with the last sparse chunk.
+    sparse_chunks: Vec<Option<Box<SparseChunk<R>>>>,
+    sparse_count: usize,
     levels: Levels,
     max_base_nodes: usize,
     committed_count: usize,
@@ -45,6 +52,18 @@ pub struct RecordTree<R, U = R> {
     undo_log: UndoLog<U>,
     /// The allocation of the next view.
     view_buffer: Vec<[u8; 32]>,
+}
+
+impl<R: Record> RecordTree<R> {
+    /// Returns the records, with uncommitted changes.
+    ///
+    /// # Panics
+    /// If a chunk is sparse.
+    #[inline]
+    pub fn get_records(&self) -> &[R] {
+        assert_eq!(self.sparse_count, 0, "sparse chunks");
+        &self.records
+    }
 }
 
 impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
@@ -70,27 +89,85 @@ impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
     ) -> Result<Self, E> {
         let mut records = LargeArray::new(record_count, max_record_count);
         try_map_tasks(records.chunks_mut(1 << chunk_level), fill_chunk)?;
-        Ok(Self {
+        Ok(Self::from_records(records, max_record_count))
+    }
+
+    fn from_records(records: LargeArray<R>, max_record_count: usize) -> Self {
+        Self {
             records,
+            sparse_chunks: Vec::new(),
+            sparse_count: 0,
             levels: Levels::new(1, &[], max_record_count),
             max_base_nodes: MAX_BASE_NODES,
             committed_count: 0,
             journal: Vec::new(),
             undo_log: UndoLog::new(),
             view_buffer: Vec::new(),
-        })
+        }
     }
 
-    /// Returns the records, with uncommitted changes.
+    /// Returns the number of records, with uncommitted and pruned ones.
     #[inline]
-    pub fn get_records(&self) -> &[R] {
-        &self.records
+    pub fn get_record_count(&self) -> usize {
+        self.records.len()
+    }
+
+    /// Returns the record at `index`, unless it is pruned or does not exist.
+    #[inline]
+    pub fn get_record(&self, index: usize) -> Option<&R> {
+        match self.find_sparse_chunk(index) {
+            Some(chunk) => chunk.get_record(index),
+            None => self.records.get(index),
+        }
+    }
+
+    /// Returns the record at `index`, which has changed in the last commit or since a view.
+    #[inline]
+    pub fn get_changed_record(&self, index: usize) -> &R {
+        (self.get_record(index)).expect("a changed record is not pruned")
+    }
+
+    #[inline]
+    fn replace_record(&mut self, index: usize, record: R) -> R {
+        let stored = match self.sparse_chunks.get_mut(index >> CHUNK_LEVEL) {
+            Some(Some(chunk)) => chunk.get_record_mut(index),
+            _ => self.records.get_mut(index),
+        };
+        std::mem::replace(stored.expect("the record is in memory"), record)
+    }
+
+    /// Returns the records in `range`, which lies within one dense chunk if any is sparse.
+    fn get_dense_records(&self, range: Range<usize>) -> &[R] {
+        assert!(
+            self.find_sparse_chunk(range.start).is_none(),
+            "{range:?} is sparse"
+        );
+        &self.records[range]
+    }
+
+    /// Calls `visit` with each record in `range` that is in memory, in ascending order.
+    #[inline]
+    pub fn visit_records(&self, range: Range<usize>, mut visit: impl FnMut(usize, &R)) {
+        let (mut start, end) = (range.start, range.end.min(self.records.len()));
+        while start < end {
+            let part = start..end.min((start + 1).next_multiple_of(CHUNK_LENGTH));
+            match self.find_sparse_chunk(start) {
+                Some(chunk) => (chunk.iterate_records(part.clone()))
+                    .for_each(|(index, record)| visit(index, record)),
+                None => (part.clone().zip(&self.records[part.clone()]))
+                    .for_each(|(index, record)| visit(index, record)),
+            }
+            start = part.end;
+        }
     }
 
     /// Starts to load the record at `index` into the cache. Any `index` is allowed.
     #[inline]
     pub fn prefetch_record(&self, index: usize) {
-        prefetch_index(&*self.records, index);
+        match self.find_sparse_chunk(index) {
+            Some(chunk) => chunk.prefetch_page(index),
+            None => prefetch_index(&*self.records, index),
+        }
     }
 
     /// Returns the head as of the last commit.
@@ -101,10 +178,10 @@ impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
         }
     }
 
-    /// Overwrites the existing record at `index`.
+    /// Overwrites the record at `index`, which is in memory.
     #[inline]
     pub fn set_record(&mut self, index: usize, record: R) {
-        let previous = std::mem::replace(&mut self.records[index], record);
+        let previous = self.replace_record(index, record);
         self.journal.push((index as u32, previous));
     }
 
@@ -123,9 +200,11 @@ impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
 
     /// Reverts the changes since `savepoint`, which is not older than the last commit.
     pub fn roll_back(&mut self, savepoint: Savepoint) {
-        for (index, previous) in self.journal.drain(savepoint.journal_length..).rev() {
-            self.records[index as usize] = previous;
+        for position in (savepoint.journal_length..self.journal.len()).rev() {
+            let (index, previous) = self.journal[position];
+            self.replace_record(index as usize, previous);
         }
+        self.journal.truncate(savepoint.journal_length);
         self.records.truncate(savepoint.record_count);
     }
 
@@ -167,27 +246,36 @@ impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
     fn hash_all_records(&mut self) {
         let base_level = self.levels.get_base_level();
         let node_count = self.records.len().div_ceil(1 << base_level);
+        let sparse_ranges = self.list_sparse_ranges();
         let mut base = self.levels.allocate_level(0, node_count);
-        let tasks = (self.records.chunks(1 << TASK_LEVEL))
-            .zip(base.chunks_mut(1 << (TASK_LEVEL - base_level)));
-        let Ok(_) = try_map_tasks(tasks, |task, (records, nodes)| {
-            let leaf_hashes = hash_records(task << TASK_LEVEL, records);
-            store_hashes(nodes, &hash_groups(leaf_hashes, base_level));
-            Ok::<_, Infallible>(())
+        base.release_leaf_ranges(base_level, &sparse_ranges);
+        let tasks =
+            (self.records.chunks(CHUNK_LENGTH)).zip(base.chunks_mut(CHUNK_LENGTH >> base_level));
+        let Ok(page_roots) = try_map_tasks(tasks, |chunk_index, (records, nodes)| {
+            let chunk = self.find_sparse_chunk(chunk_index << CHUNK_LEVEL);
+            if chunk.is_none() {
+                let leaf_hashes = hash_records(chunk_index << CHUNK_LEVEL, records);
+                store_hashes(nodes, &hash_groups(leaf_hashes, base_level));
+            }
+            Ok::<_, Infallible>(chunk.map(|chunk| chunk.hash_pages(chunk_index)))
         });
-        self.levels.replace_base(base);
+        self.levels.replace_base(base, &sparse_ranges, &page_roots);
     }
 
     fn hash_changes(&mut self) {
         let base_level = self.levels.get_base_level();
         let mut run = Vec::with_capacity(self.journal.len());
-        let mut groups = Vec::with_capacity(self.journal.len());
+        let (mut groups, mut pages) = (Vec::with_capacity(self.journal.len()), Vec::new());
         for (index, previous) in self.iterate_changes() {
             run.extend(previous.map(|previous| (index as u32, U::from_record(previous))));
-            groups.push(index >> base_level);
+            match self.find_sparse_chunk(index) {
+                Some(_) => pages.push(index >> PAGE_LEVEL),
+                None => groups.push(index >> base_level),
+            }
         }
         groups.dedup();
-        self.rehash_groups(groups);
+        pages.dedup();
+        self.rehash_groups(groups, &self.hash_sparse_pages(&pages));
         self.undo_log.add_run(run);
     }
 
@@ -199,129 +287,31 @@ impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
     }
 
     fn free_excess_levels(&mut self) {
-        let base_level = choose_base_level(self.records.len(), self.max_base_nodes);
+        let dense_count = self.records.len() - self.sparse_count * CHUNK_LENGTH;
+        let base_level = choose_base_level(dense_count, self.max_base_nodes);
         (self.levels.get_base_level()..base_level).for_each(|_| self.levels.raise_base_level());
     }
 
-    fn rehash_groups(&mut self, groups: Vec<usize>) {
+    fn rehash_groups(&mut self, groups: Vec<usize>, page_roots: &Nodes) {
         let base_level = self.levels.get_base_level();
         let records = &*self.records;
         let get_range =
             |group: &usize| group << base_level..records.len().min((group + 1) << base_level);
         let records_per_line = (CACHE_LINE_BYTES / size_of::<R>()).max(1);
         let mut messages = Vec::new();
-        self.levels.update(groups, |batch, following, output| {
-            for range in following.iter().map(get_range) {
-                (range.step_by(records_per_line)).for_each(|index| prefetch_index(records, index));
-            }
-            messages.clear();
-            for range in batch.iter().map(get_range) {
-                messages.extend(range.map(|index| records[index].build_leaf_message(index)));
-            }
-            // Only the last group can be incomplete, so pairs never span two groups.
-            *output = hash_groups(hash_messages(&messages).collect(), base_level);
-        });
-    }
-
-    /// Returns a view of the current state.
-    pub fn create_view(&mut self) -> Arc<TreeView> {
-        self.assert_committed();
-        self.undo_log.create_view(self.committed_count, || {
-            let buffer = std::mem::take(&mut self.view_buffer);
-            TreeView::new(self.committed_count, &self.levels, buffer)
-        })
-    }
-
-    /// Returns the records in `range` as they were in `view`, which contains `range`.
-    pub fn copy_records(&self, view: &TreeView, range: Range<usize>) -> Vec<R> {
-        self.restore_records(view, range, |_| {})
-    }
-
-    /// Returns the records at the ascending `indexes` as they were in `view`, which contains them.
-    pub fn gather_records(&self, view: &TreeView, indexes: &[usize]) -> Vec<R> {
-        let mut records = Vec::from_iter(indexes.iter().map(|index| self.records[*index]));
-        if let (Some(first), Some(last)) = (indexes.first(), indexes.last()) {
-            self.visit_changes(view, *first..last + 1, |index, previous| {
-                if let Ok(position) = indexes.binary_search(&index) {
-                    records[position] = previous;
-                }
-            });
-        }
-        records
-    }
-
-    /// Calls `visit` with the index and the previous value of each change in `range` since `view`.
-    pub fn visit_changes(
-        &self,
-        view: &TreeView,
-        range: Range<usize>,
-        mut visit: impl FnMut(usize, R),
-    ) {
-        self.assert_committed();
-        self.undo_log.visit_changes(view, range, |index, previous| {
-            visit(index, previous.restore_record(&self.records[index]))
-        });
-    }
-
-    /// Returns the number of previous records that `view` keeps in memory.
-    pub fn count_changes(&self, view: &TreeView) -> usize {
-        self.undo_log.count_changes(view)
-    }
-
-    /// Returns what the proof of record `index` in `view` needs, or `None` if it has no such record.
-    pub fn copy_page<'a>(&self, view: &'a TreeView, index: usize) -> Option<Page<'a, R>> {
-        let Range {
-            start: first_index,
-            end: end_index,
-        } = view.find_page(index)?;
-        let first_group = first_index >> REUSE_LEVEL;
-        let complete = &self.levels.get_nodes(REUSE_LEVEL)[first_group..end_index >> REUSE_LEVEL];
-        let mut groups: Vec<_> = complete.iter().map(|node| Some(Hash(*node))).collect();
-        // An incomplete last group may have grown since the view.
-        groups.push(None);
-        let records = self.restore_records(view, first_index..end_index, |changed_index| {
-            groups[(changed_index >> REUSE_LEVEL) - first_group] = None;
-        });
-        Some(Page {
-            view,
-            index,
-            first_index,
-            records,
-            groups,
-        })
-    }
-
-    /// Copies what the proof of record `index` in the last commit needs, or returns `None` if there
-    /// is no such record.
-    pub fn pin_record(&self, index: usize) -> Option<PinnedRecord<R>> {
-        self.assert_committed();
-        self.records.get(index)?;
-        let base_level = self.levels.get_base_level();
-        let first_index = index >> base_level << base_level;
-        let end_index = self.records.len().min(first_index + (1 << base_level));
-        let mut upper_path = Vec::with_capacity(32);
         self.levels
-            .append_path(index >> base_level, &mut upper_path);
-        Some(PinnedRecord {
-            index,
-            first_index,
-            records: self.records[first_index..end_index].to_vec(),
-            upper_path,
-        })
-    }
-
-    fn restore_records(
-        &self,
-        view: &TreeView,
-        range: Range<usize>,
-        mut report_change: impl FnMut(usize),
-    ) -> Vec<R> {
-        let mut records = self.records[..view.size][range.clone()].to_vec();
-        self.visit_changes(view, range.clone(), |index, previous| {
-            records[index - range.start] = previous;
-            report_change(index);
-        });
-        records
+            .update(groups, page_roots, |batch, following, output| {
+                for range in following.iter().map(get_range) {
+                    (range.step_by(records_per_line))
+                        .for_each(|index| prefetch_index(records, index));
+                }
+                messages.clear();
+                for range in batch.iter().map(get_range) {
+                    messages.extend(range.map(|index| records[index].build_leaf_message(index)));
+                }
+                // Only the last group can be incomplete, so pairs never span two groups.
+                *output = hash_groups(hash_messages(&messages).collect(), base_level);
+            });
     }
 
     fn assert_committed(&self) {

@@ -1,0 +1,364 @@
+//! Operators with retired receipts on disk, against one that keeps all in memory.
+
+use std::sync::Arc;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use vidalia_governance::Change;
+use vidalia_ledger::{ChunkSource, LedgerError, SnapshotAssembler, read_manifests};
+use vidalia_storage::FileSystem;
+use vidalia_types::*;
+
+use crate::{blocks::build_test_genesis, harness::*};
+
+const CHUNK_LENGTH: u64 = 1 << 15;
+const FILE_NAME: &str = "retired/receipts-000000";
+
+/// Returns a registry of two sites. Account `i` is the warehouse of site `i`, and holds its receipts.
+fn create_registry() -> Harness {
+    let mut harness = Harness::from_genesis(build_test_genesis(CHUNK_LENGTH - 3_000, 1, 0));
+    let limits = SiteLimits {
+        receipt_quota: 1_000_000,
+        account_quota: 0,
+        capacity_tonnes: 1 << 40,
+        is_active: true,
+    };
+    let site = SiteDefinition {
+        name: "Silo".into(),
+        warehouse_key: create_key(1),
+        limits,
+    };
+    assert_eq!(
+        harness.approve_change(Change::AddSite(site)),
+        Outcome::Committed
+    );
+    harness
+}
+
+/// Returns requests that mostly retire old receipts, and that split some issues past their limit.
+fn generate_requests(harness: &mut Harness, rng: &mut ChaCha8Rng) -> Vec<Vec<u8>> {
+    let size = harness.ledger.get_summary().receipts.size;
+    let mut serials = [0, 1].map(|site| harness.reader.get_site(SiteId(site)).unwrap().next_serial);
+    let mut requests = Vec::new();
+    for _ in 0..12_000 {
+        let current = harness.get_receipt(rng.random_range(0..size));
+        let (receipt, to) = (name_receipt(current.id.0, current.version), current.holder);
+        let operation = match rng.random_range(0..400) {
+            _ if current.status != ReceiptStatus::Active && rng.random_ratio(9, 10) => continue,
+            0..40 => Operation::Transfer { receipt, to },
+            40..60 => {
+                let site = rng.random_range(0..2);
+                let issuance = Issuance {
+                    site: SiteId(site),
+                    holder: AccountId(site),
+                    ..build_issuance(serials[site as usize])
+                };
+                serials[site as usize] += 1;
+                requests
+                    .push(harness.build_request(site, vec![Operation::Issue(Box::new(issuance))]));
+                continue;
+            }
+            choice if choice < 63 || (current.quantity < 900_000 && choice < 70) => {
+                let mut quantities = vec![current.quantity / 40; rng.random_range(1..40)];
+                quantities.push(current.quantity - quantities.iter().sum::<u64>());
+                Operation::Split {
+                    receipt,
+                    quantities,
+                }
+            }
+            _ => Operation::Cancel { receipt },
+        };
+        requests.push(harness.build_request(to.0, vec![operation]));
+    }
+    requests
+}
+
+/// Compares all kinds of reads of the latest state and of `checkpoint`.
+fn compare_reads(
+    actual: &Harness,
+    expected: &Harness,
+    checkpoint: &Checkpoint,
+    rng: &mut ChaCha8Rng,
+) {
+    let size = expected
+        .reader
+        .find_summary(checkpoint)
+        .unwrap()
+        .receipts
+        .size;
+    let ids = Vec::from_iter((0..10).map(|_| ReceiptId(rng.random_range(0..size))));
+    let (site, account) = (
+        SiteId(rng.random_range(0..2)),
+        AccountId(rng.random_range(0..2)),
+    );
+    let serial = rng.random_range(0..=expected.reader.get_site(site).unwrap().next_serial);
+    let [actual, expected] = [actual, expected].map(|harness| {
+        let (reader, first) = (&harness.reader, ids[0]);
+        let listings = [
+            reader.list_site_receipts(site, first, 700),
+            reader.list_site_receipts_at(checkpoint, site, first, 700),
+            reader.list_holdings(account, first, 300),
+            reader.list_holdings_at(checkpoint, account, first, 300),
+        ];
+        (
+            Vec::from_iter(ids.iter().map(|id| harness.prove_receipt(checkpoint, id.0))),
+            Vec::from_iter(ids.iter().map(|id| harness.get_receipt(id.0))),
+            listings.map(Result::unwrap),
+            reader.find_issued_receipts(site, serial, 200).unwrap(),
+            reader.get_site_quota(site).unwrap(),
+        )
+    });
+    assert!(actual == expected, "receipts {ids:?}");
+}
+
+/// Returns an operator that has assembled the newest snapshot of `source` on an empty disk.
+fn rebuild_operator(source: &Harness) -> Harness {
+    let target = Disk {
+        data: Arc::default(),
+        ..source.disk.copy_files()
+    };
+    let manifest = read_manifests(&source.disk.get_context())
+        .unwrap()
+        .remove(0);
+    let assembler = SnapshotAssembler::open(&target.get_context(), manifest).unwrap();
+    let chunks = ChunkSource::open(&source.disk.get_context()).unwrap();
+    for id in assembler.get_missing_chunks() {
+        assembler
+            .add_chunk(&id, &chunks.read_chunk(&id).unwrap().unwrap())
+            .unwrap();
+    }
+    assembler.finish().unwrap();
+    Harness::load(target, source.now_ms, source.nonce)
+}
+
+/// Lets the views of all earlier states expire.
+fn expire_views(harness: &mut Harness) {
+    for _ in 0..36 {
+        harness.end_period();
+        harness.execute_block(&[]);
+    }
+}
+
+#[test]
+fn execute_and_answer_like_an_operator_that_prunes_nothing() {
+    let mut rng = ChaCha8Rng::seed_from_u64(0);
+    let [mut reference, mut operator] = [(); 2].map(|()| create_registry());
+    let (mut checkpoints, mut limited_count, mut max_pruned_count) = (Vec::new(), 0, 0);
+    for round in 0..48 {
+        let requests = generate_requests(&mut reference, &mut rng);
+        let record = reference.execute_block(&requests);
+        assert_eq!(operator.execute_block(&requests), record, "round {round}");
+        let outcomes = record.outcomes.iter();
+        limited_count += outcomes
+            .filter(|outcome| **outcome == Some(Outcome::QuotaExceeded))
+            .count();
+        let ids = [0, 1, CHUNK_LENGTH + 1].map(|id| ReceiptId(id + 100 * round));
+        let pins =
+            [&operator, &reference].map(|harness| harness.reader.pin_receipts(&ids).unwrap());
+        checkpoints.push(reference.end_period());
+        operator.write_snapshot();
+        assert_eq!(
+            operator.reader.prove_pinned_receipts(&pins[0]).unwrap(),
+            reference.reader.prove_pinned_receipts(&pins[1]).unwrap()
+        );
+        for checkpoint in &checkpoints {
+            compare_reads(&operator, &reference, checkpoint, &mut rng);
+        }
+        max_pruned_count = max_pruned_count.max(operator.reader.count_pruned_receipts());
+        match round % 24 {
+            4 | 12 | 20 => operator = operator.restart(),
+            8 | 16 => [&mut reference, &mut operator]
+                .into_iter()
+                .for_each(expire_views),
+            23 => operator = rebuild_operator(&operator),
+            _ => continue,
+        }
+        checkpoints.clear();
+    }
+    assert_eq!(reference.reader.count_pruned_receipts(), 0);
+    assert!(max_pruned_count > 2 * CHUNK_LENGTH, "{max_pruned_count}");
+    assert!(limited_count > 100, "{limited_count}");
+}
+
+/// Returns an operator whose first chunk is pruned, with the active receipts 0, 100, 200 and so on.
+fn create_pruned_operator() -> Harness {
+    let mut genesis = build_test_genesis(40_000 + 3_600, 1, 0);
+    genesis.test_state.as_mut().unwrap().active_receipt_count = Some(4_000);
+    let harness = Harness::from_genesis(genesis);
+    assert_eq!(harness.reader.count_pruned_receipts(), CHUNK_LENGTH - 328);
+    harness
+}
+
+/// Cancels 200 receipts of the pruned chunk, from receipt 0 on, so that it can be pruned again.
+fn cancel_old_receipts(harness: &mut Harness) {
+    let receipts = (0..200).map(|index| name_receipt(100 * index, 0));
+    let cancellations = receipts.map(|receipt| Operation::Cancel { receipt });
+    assert_eq!(
+        harness
+            .submit_operations(0, cancellations.collect())
+            .outcome,
+        Outcome::Committed
+    );
+    expire_views(harness);
+}
+
+fn read_file(disk: &Disk) -> Vec<u8> {
+    let file = disk.data.open_file(FILE_NAME).unwrap().unwrap();
+    file.read_all().unwrap()
+}
+
+fn write_file(disk: &Disk, bytes: &[u8]) {
+    disk.data
+        .create_file("copy")
+        .unwrap()
+        .append(bytes)
+        .unwrap();
+    disk.data.rename_file("copy", FILE_NAME).unwrap();
+}
+
+/// Repairs the files that `harness` has found damaged from the disk of a `peer`.
+fn repair_files(harness: &Harness, peer: &Disk) {
+    let chunks = ChunkSource::open(&peer.get_context()).unwrap();
+    for id in harness.reader.list_repair_chunks(10).unwrap() {
+        let bytes = chunks.read_chunk(&id).unwrap().unwrap();
+        assert!(harness.reader.repair_retired_file(&id, &bytes).unwrap());
+    }
+    assert_eq!(harness.reader.count_damaged_files(), 0);
+}
+
+#[test]
+fn execute_without_the_file_and_report_it_at_the_start() {
+    let mut peer = create_pruned_operator();
+    let disk = peer.disk.copy_files();
+    disk.data.remove_file(FILE_NAME).unwrap();
+    let mut harness = Harness::load(disk, peer.now_ms, peer.nonce);
+    assert_eq!(harness.reader.count_damaged_files(), 1);
+    let [checkpoint, _] = [&mut harness, &mut peer].map(|harness| {
+        harness.expect_outcome(0, build_transfer(100, 0, 0), Outcome::Committed);
+        harness.expect_outcome(0, build_transfer(101, 0, 0), Outcome::ReceiptRetired);
+        harness.write_snapshot()
+    });
+    assert_eq!(
+        harness.prove_receipt(&checkpoint, 100),
+        peer.prove_receipt(&checkpoint, 100)
+    );
+    repair_files(&harness, &peer.disk);
+    assert_eq!(
+        harness.prove_receipt(&checkpoint, 101),
+        peer.prove_receipt(&checkpoint, 101)
+    );
+}
+
+#[test]
+fn refuse_and_repair_a_stale_torn_or_corrupt_page() {
+    let mut harness = create_pruned_operator();
+    let (stale, stale_disk) = (read_file(&harness.disk), harness.disk.copy_files());
+    cancel_old_receipts(&mut harness);
+    let checkpoint = harness.write_snapshot();
+    let (intact, peer) = (read_file(&harness.disk), harness.disk.copy_files());
+    let expected = harness.prove_receipt(&checkpoint, 100);
+    let torn = [&intact[..1_536], &stale[1_536..]].concat();
+    let flipped = [3, 17, 1_045, 1_500].map(|offset| {
+        let mut bytes = intact.clone();
+        bytes[offset] ^= 4;
+        bytes
+    });
+    for bytes in [stale, torn, intact[..1_100].to_vec(), Vec::new()]
+        .into_iter()
+        .chain(flipped)
+    {
+        write_file(&harness.disk, &bytes);
+        let (reader, id) = (&harness.reader, ReceiptId(100));
+        for error in [
+            reader.prove_receipt(&checkpoint, id).err(),
+            reader.get_receipt(id).err(),
+            reader.list_site_receipts(SiteId(0), id, 1).err(),
+        ] {
+            assert!(
+                matches!(error, Some(LedgerError::CorruptRetired { .. })),
+                "{error:?}"
+            );
+        }
+        let old_id = read_manifests(&stale_disk.get_context()).unwrap()[0]
+            .list_section(vidalia_ledger::Section::Receipts)[0];
+        let old_chunk = ChunkSource::open(&stale_disk.get_context())
+            .unwrap()
+            .read_chunk(&old_id);
+        assert!(
+            !reader
+                .repair_retired_file(&old_id, &old_chunk.unwrap().unwrap())
+                .unwrap()
+        );
+        repair_files(&harness, &peer);
+        assert_eq!(harness.prove_receipt(&checkpoint, 100), expected);
+    }
+}
+
+#[test]
+fn find_a_damaged_file_that_nobody_reads() {
+    let mut harness = create_pruned_operator();
+    assert!(harness.disk.data.flip_bit(FILE_NAME, 800_000));
+    for _ in 0..2 {
+        harness.execute_block(&[]);
+        harness.write_snapshot();
+    }
+    assert_eq!(harness.reader.count_damaged_files(), 1);
+}
+
+#[test]
+fn read_every_receipt_after_a_power_loss_at_any_operation_of_a_pruning() {
+    let original = create_pruned_operator();
+    for success_count in 0.. {
+        let mut harness = original.restart();
+        harness.execute_block(&[]);
+        harness.write_snapshot();
+        cancel_old_receipts(&mut harness);
+        let (checkpoint, disk) = (harness.end_period(), harness.disk.clone());
+        disk.data.fail_after(Some(success_count));
+        let is_written = harness.reader.write_snapshot(&checkpoint).is_ok();
+        for directory in [&disk.data, &disk.bulk] {
+            directory.fail_after(None);
+            directory.lose_power(success_count);
+        }
+        let restarted = harness.restart();
+        let is_new = restarted.ledger.get_state_root() == checkpoint.root;
+        assert!(is_new || !is_written);
+        let checkpoint = restarted.ledger.get_snapshot_checkpoint().unwrap();
+        for id in (0..CHUNK_LENGTH).step_by(125) {
+            let status = restarted.prove_receipt(&checkpoint, id).receipt.status;
+            assert_eq!(
+                status == ReceiptStatus::Active,
+                id % 100 == 0 && !(is_new && id < 20_000)
+            );
+        }
+        if is_written {
+            assert_eq!(restarted.reader.count_pruned_receipts(), CHUNK_LENGTH - 128);
+            break;
+        }
+    }
+}
+
+#[test]
+fn read_every_receipt_after_a_power_loss_at_any_operation_of_the_first_load() {
+    let mut source = create_pruned_operator();
+    source.execute_block(&[]);
+    let checkpoint = source.write_snapshot();
+    let assembled = rebuild_operator(&source).disk;
+    assembled.data.remove_file(FILE_NAME).unwrap();
+    for success_count in 0.. {
+        let disk = assembled.copy_files();
+        disk.data.fail_after(Some(success_count));
+        let is_loaded = vidalia_ledger::Ledger::load(&disk.get_context()).is_ok();
+        disk.data.fail_after(None);
+        disk.data.lose_power(success_count);
+        assert!(!is_loaded || read_file(&disk) == read_file(&source.disk));
+        let harness = Harness::load(disk, source.now_ms, 0);
+        assert_eq!(
+            harness.prove_receipt(&checkpoint, 7),
+            source.prove_receipt(&checkpoint, 7)
+        );
+        if is_loaded {
+            break;
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Building a [`RecordTree`] with sparse chunks, and pruning its chunks.
+
+use std::ops::Range;
+
+use vidalia_types::Hash;
+
+use super::RecordTree;
+use crate::{
+    CHUNK_LENGTH, CHUNK_LEVEL, PAGE_LENGTH, Record, SparseChunk,
+    large_array::LargeArray,
+    sparse::PAGE_LEVEL,
+    subtree::{Nodes, hash_indexed_records, hash_parent_nodes},
+    try_pipeline_tasks,
+    undo::UndoValue,
+};
+
+/// Fewest chunks that are read on several threads.
+const MIN_PARALLEL_CHUNKS: usize = 64;
+
+impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
+    /// Like `fill_records`, with sparse chunks. `read_chunk(i, records)` may run in parallel, and
+    /// either fills `records` or leaves them untouched. `finish_chunk` gets its results in order,
+    /// and returns a sparse chunk in the second case.
+    pub fn fill_chunks<T: Send, E: Send>(
+        record_count: usize,
+        max_record_count: usize,
+        read_chunk: impl Fn(usize, &mut [R]) -> Result<T, E> + Sync,
+        mut finish_chunk: impl FnMut(T) -> Result<Option<Box<SparseChunk<R>>>, E> + Send,
+    ) -> Result<Self, E> {
+        let (mut records, mut sparse_chunks) =
+            (LargeArray::new(record_count, max_record_count), Vec::new());
+        try_pipeline_tasks(
+            record_count >= MIN_PARALLEL_CHUNKS * CHUNK_LENGTH,
+            records.chunks_mut(CHUNK_LENGTH).enumerate(),
+            |(chunk_index, records)| read_chunk(chunk_index, records),
+            |result| finish_chunk(result).map(|chunk| sparse_chunks.push(chunk)),
+        )?;
+        while sparse_chunks.pop_if(|chunk| chunk.is_none()).is_some() {}
+        let mut tree = Self::from_records(records, max_record_count);
+        tree.sparse_count = sparse_chunks.iter().flatten().count();
+        tree.sparse_chunks = sparse_chunks;
+        for range in tree.list_sparse_ranges() {
+            tree.records.release_memory(range);
+        }
+        Ok(tree)
+    }
+
+    /// Returns the runs of records that are in sparse chunks.
+    pub(super) fn list_sparse_ranges(&self) -> Vec<Range<usize>> {
+        let (mut ranges, mut start) = (Vec::new(), 0);
+        for run in (self.sparse_chunks).chunk_by(|left, right| left.is_some() == right.is_some()) {
+            let end = start + run.len() * CHUNK_LENGTH;
+            ranges.extend(run[0].as_ref().map(|_| start..end));
+            start = end;
+        }
+        ranges
+    }
+
+    /// Returns the chunk of record `index` if that is sparse.
+    #[inline]
+    pub fn find_sparse_chunk(&self, index: usize) -> Option<&SparseChunk<R>> {
+        self.sparse_chunks.get(index >> CHUNK_LEVEL)?.as_deref()
+    }
+
+    pub fn count_pruned_records(&self) -> usize {
+        let chunks = self.sparse_chunks.iter().flatten();
+        chunks
+            .map(|chunk| CHUNK_LENGTH - chunk.get_parts().1.len())
+            .sum()
+    }
+
+    /// Returns the indexes in chunk `chunk_index` that views need in memory, in any order.
+    pub fn list_viewed_indexes(&self, chunk_index: usize) -> Vec<usize> {
+        let start = chunk_index << CHUNK_LEVEL;
+        self.undo_log
+            .list_needed_indexes(start..start + CHUNK_LENGTH)
+    }
+
+    /// Frees the records of chunk `chunk_index` that `chunk` lacks. `chunk` may be of an earlier
+    /// state. It holds each record that had changed by then and that `list_viewed_indexes` returns,
+    /// and each that can change afterwards.
+    ///
+    /// # Panics
+    /// If `chunk` holds a pruned record.
+    pub fn prune_chunk(&mut self, chunk_index: usize, mut chunk: Box<SparseChunk<R>>) {
+        self.assert_committed();
+        let range = chunk_index << CHUNK_LEVEL..(chunk_index + 1) << CHUNK_LEVEL;
+        assert!(
+            range.end <= self.committed_count,
+            "chunk {chunk_index} is incomplete"
+        );
+        for index in Vec::from_iter(chunk.iterate_records(range.clone()).map(|record| record.0)) {
+            if let Some(record) = chunk.get_record_mut(index) {
+                *record = *self.get_changed_record(index);
+            }
+        }
+        if chunk_index >= self.sparse_chunks.len() {
+            self.sparse_chunks.resize_with(chunk_index + 1, || None);
+        }
+        if self.sparse_chunks[chunk_index].replace(chunk).is_none() {
+            self.sparse_count += 1;
+            self.records.release_memory(range.clone());
+            self.levels.release_lower_levels(range);
+        }
+    }
+
+    /// Returns node `index` of `level`, whose sibling is above a record in memory. Below the lowest
+    /// stored level, the node itself must be pruned.
+    pub(super) fn get_sibling(&self, level: u32, index: usize) -> Hash {
+        match self.find_sparse_chunk(index << level) {
+            Some(chunk) if level < PAGE_LEVEL => chunk.get_sibling(level, index),
+            _ => Hash(self.levels.get_nodes(level)[index]),
+        }
+    }
+
+    /// Returns the current roots of the ascending `pages` of sparse chunks.
+    pub(super) fn hash_sparse_pages(&self, pages: &[usize]) -> Nodes {
+        let mut records = Vec::new();
+        for start in pages.iter().map(|page| page * PAGE_LENGTH) {
+            self.visit_records(start..start + PAGE_LENGTH, |index, record| {
+                records.push((index, *record))
+            });
+        }
+        (0..PAGE_LEVEL).fold(hash_indexed_records(&records), |nodes, level| {
+            hash_parent_nodes(&nodes, |index| Some(self.get_sibling(level, index)))
+        })
+    }
+}
