@@ -4,7 +4,7 @@
 
 use vidalia_types::{
     Account, AccountId, Issuance, Operation, Outcome, ProtocolVersion, PublicKey, Receipt,
-    ReceiptId, ReceiptStatus, SignerRole, Terms, VersionedReceipt,
+    ReceiptStatus, SignerRole, Terms, VersionedReceipt,
     limits::{MAX_QUANTITY, MAX_SPLIT_PARTS, MAX_TERMS_BYTES},
 };
 
@@ -97,16 +97,6 @@ impl Tables {
         let record = ReceiptRecord::from_receipt(&receipt);
         self.receipts.set_record(receipt.id.0 as usize, record);
         Ok(receipt)
-    }
-
-    #[inline(always)]
-    pub(crate) fn get_active_receipt(&self, id: ReceiptId) -> Result<Receipt, Outcome> {
-        let receipt = self.get_receipt(id).ok_or(Outcome::UnknownReceipt)?;
-        require(
-            receipt.status == ReceiptStatus::Active,
-            Outcome::ReceiptRetired,
-        )
-        .map(|()| receipt)
     }
 
     /// Returns the receipt that `target` names, if `signer` may change it in `role`.

@@ -84,15 +84,14 @@ fn map_huge_pages(byte_count: usize) -> MmapMut {
     map
 }
 
-/// Frees the whole pages within `bytes`. A refusal costs only memory.
+/// Frees the whole pages within `bytes`. A refusal costs only memory. Advice against huge pages
+/// would split the mapping, which `double_mapping` then could not move.
 #[allow(unsafe_code)]
 fn release_pages(map: &mut MmapMut, bytes: Range<usize>) {
     let page_bytes = rustix::param::page_size();
     let start = bytes.start.next_multiple_of(page_bytes);
     let length = (bytes.end.min(map.len()) / page_bytes * page_bytes).saturating_sub(start);
     if length > 0 {
-        // Otherwise the kernel would make a huge page of these and their neighbors again.
-        map.advise_range(Advice::NoHugePage, start, length).ok();
         // SAFETY: the range is within the mapping, and the exclusive borrow rules out references to
         // the bytes that become zeros.
         unsafe { map.unchecked_advise_range(UncheckedAdvice::DontNeed, start, length) }.ok();
@@ -101,8 +100,6 @@ fn release_pages(map: &mut MmapMut, bytes: Range<usize>) {
 
 #[allow(unsafe_code)]
 fn double_mapping(map: &mut MmapMut) {
-    // The kernel moves only a mapping with the same advice throughout.
-    map.advise(Advice::HugePage).ok();
     let byte_count = 2 * map.len();
     // SAFETY: the mapping is anonymous, so it cannot extend past the end of a file, and the exclusive
     // borrow rules out references to its old address.
@@ -175,9 +172,8 @@ mod tests {
     fn free_released_ranges_and_still_grow() {
         let length = 1 << 21;
         let mut array = LargeArray::<u64>::new(length, length);
+        array.fill(1);
         array.release_memory(1 << 18..1 << 19);
-        array[..1 << 18].fill(1);
-        array[1 << 19..].fill(1);
         array.release_memory((1 << 20) + 1..3 << 19);
         array.push(8);
         let values =

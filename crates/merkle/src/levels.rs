@@ -21,14 +21,6 @@ const PARENT_BATCH_LENGTH: usize = 32;
 
 pub(crate) type Level = LargeArray<[u8; 32]>;
 
-impl Level {
-    /// Frees the nodes above the leaves of `ranges`, if this is `level`.
-    pub(crate) fn release_leaf_ranges(&mut self, level: u32, ranges: &[Range<usize>]) {
-        (ranges.iter())
-            .for_each(|range| self.release_memory(range.start >> level..range.end >> level));
-    }
-}
-
 /// The levels of a tree from `base_level` to the root.
 pub struct Levels {
     base_level: u32,
@@ -68,18 +60,13 @@ impl Levels {
         };
         let mut base = tree.allocate_level(0, base_nodes.len());
         store_hashes(&mut base, base_nodes);
-        tree.replace_base(base, &[], &[]);
+        tree.replace_base(base, &[]);
         tree
     }
 
-    /// Replaces the base level and builds the levels above it. The leaves of `sparse_ranges` have
-    /// no nodes below `PAGE_LEVEL`, and `page_roots` has the nodes of that level for their chunks.
-    pub(crate) fn replace_base(
-        &mut self,
-        base: Level,
-        sparse_ranges: &[Range<usize>],
-        page_roots: &[Option<Vec<Hash>>],
-    ) {
+    /// Replaces the base level and builds the levels above it. `page_roots` has the nodes of
+    /// `PAGE_LEVEL` for each sparse chunk, which has no lower ones.
+    pub(crate) fn replace_base(&mut self, base: Level, page_roots: &[Option<Vec<Hash>>]) {
         self.levels = vec![base];
         while let Some(children) = self.levels.last().filter(|level| level.len() > 1) {
             let level = self.base_level + self.levels.len() as u32;
@@ -88,9 +75,6 @@ impl Levels {
                 ..=PAGE_LEVEL => (CHUNK_LENGTH >> level, page_roots),
                 _ => (TASK_NODES, &[][..]),
             };
-            if level < PAGE_LEVEL {
-                parents.release_leaf_ranges(level, sparse_ranges);
-            }
             let tasks = (parents.chunks_mut(task_nodes)).zip(children.chunks(2 * task_nodes));
             let Ok(_) = try_map_tasks(tasks, |task, (parents, children)| {
                 match page_roots.get(task) {
@@ -107,7 +91,7 @@ impl Levels {
     /// Frees the nodes below `PAGE_LEVEL` above the whole chunks `leaves`.
     pub(crate) fn release_lower_levels(&mut self, leaves: Range<usize>) {
         for (nodes, level) in self.levels.iter_mut().zip(self.base_level..PAGE_LEVEL) {
-            nodes.release_leaf_ranges(level, std::slice::from_ref(&leaves));
+            nodes.release_memory(leaves.start >> level..leaves.end >> level);
         }
     }
 

@@ -5,8 +5,9 @@ use std::ops::Range;
 use vidalia_types::Hash;
 
 use crate::{
-    Levels, Record, Subtree,
+    CHUNK_LENGTH, Levels, Record, Subtree,
     levels::{append_siblings, copy_hashes},
+    sparse::PAGE_LEVEL,
 };
 
 /// Lowest base level of a view, and the highest of its tree.
@@ -20,9 +21,15 @@ const MAX_PAGE_COUNT_LOG: u32 = 17;
 const PREFAULT_NODE_COUNT: usize = 1 << 14;
 
 fn choose_page_level(size: usize) -> u32 {
+    // A chunk that a view contains can become sparse. It then lacks the lower levels.
+    let min_level = if size < CHUNK_LENGTH {
+        MIN_PAGE_LEVEL
+    } else {
+        PAGE_LEVEL
+    };
     let size_log = size.next_power_of_two().ilog2();
     (size_log.saturating_sub(USUAL_PAGE_COUNT_LOG))
-        .clamp(MIN_PAGE_LEVEL, USUAL_PAGE_LEVEL)
+        .clamp(min_level, USUAL_PAGE_LEVEL)
         .max(size_log.saturating_sub(MAX_PAGE_COUNT_LOG))
 }
 

@@ -148,6 +148,7 @@ impl SnapshotWriter {
         }
         if self.steps.is_empty() {
             let terms_roots = self.base.as_ref().and_then(|base| base.terms_roots);
+            self.shared.tables.write().receipts.release_sparse_memory();
             file.append_trailer(self.manifest.clone(), terms_roots)?;
         }
         if self.steps.is_empty() || file.get_unsynced_bytes() >= SYNC_BYTES {

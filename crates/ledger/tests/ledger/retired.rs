@@ -26,6 +26,7 @@ fn create_registry() -> Harness {
     let site = SiteDefinition {
         name: "Silo".into(),
         warehouse_key: create_key(1),
+        recovery_key: None,
         limits,
     };
     assert_eq!(
@@ -40,13 +41,11 @@ fn generate_requests(harness: &mut Harness, rng: &mut ChaCha8Rng) -> Vec<Vec<u8>
     let size = harness.ledger.get_summary().receipts.size;
     let mut serials = [0, 1].map(|site| harness.reader.get_site(SiteId(site)).unwrap().next_serial);
     let mut requests = Vec::new();
-    for _ in 0..12_000 {
+    for _ in 0..size / 3 {
         let current = harness.get_receipt(rng.random_range(0..size));
         let (receipt, to) = (name_receipt(current.id.0, current.version), current.holder);
         let operation = match rng.random_range(0..400) {
-            _ if current.status != ReceiptStatus::Active && rng.random_ratio(9, 10) => continue,
-            0..40 => Operation::Transfer { receipt, to },
-            40..60 => {
+            _ if rng.random_ratio(4_000, size as u32) => {
                 let site = rng.random_range(0..2);
                 let issuance = Issuance {
                     site: SiteId(site),
@@ -58,7 +57,12 @@ fn generate_requests(harness: &mut Harness, rng: &mut ChaCha8Rng) -> Vec<Vec<u8>
                     .push(harness.build_request(site, vec![Operation::Issue(Box::new(issuance))]));
                 continue;
             }
-            choice if choice < 63 || (current.quantity < 900_000 && choice < 70) => {
+            _ if current.status != ReceiptStatus::Active && rng.random_ratio(99, 100) => continue,
+            // Every 50th receipt stays active for long.
+            _ if current.id.0.is_multiple_of(50) && rng.random_ratio(4, 5) => {
+                Operation::Transfer { receipt, to }
+            }
+            choice if choice < 3 || (current.quantity < 900_000 && choice < 10) => {
                 let mut quantities = vec![current.quantity / 40; rng.random_range(1..40)];
                 quantities.push(current.quantity - quantities.iter().sum::<u64>());
                 Operation::Split {

@@ -246,9 +246,7 @@ impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
     fn hash_all_records(&mut self) {
         let base_level = self.levels.get_base_level();
         let node_count = self.records.len().div_ceil(1 << base_level);
-        let sparse_ranges = self.list_sparse_ranges();
         let mut base = self.levels.allocate_level(0, node_count);
-        base.release_leaf_ranges(base_level, &sparse_ranges);
         let tasks =
             (self.records.chunks(CHUNK_LENGTH)).zip(base.chunks_mut(CHUNK_LENGTH >> base_level));
         let Ok(page_roots) = try_map_tasks(tasks, |chunk_index, (records, nodes)| {
@@ -259,7 +257,8 @@ impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
             }
             Ok::<_, Infallible>(chunk.map(|chunk| chunk.hash_pages(chunk_index)))
         });
-        self.levels.replace_base(base, &sparse_ranges, &page_roots);
+        self.levels.replace_base(base, &page_roots);
+        self.release_sparse_memory();
     }
 
     fn hash_changes(&mut self) {

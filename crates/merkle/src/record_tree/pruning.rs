@@ -1,7 +1,5 @@
 //! Building a [`RecordTree`] with sparse chunks, and pruning its chunks.
 
-use std::ops::Range;
-
 use vidalia_types::Hash;
 
 use super::RecordTree;
@@ -39,21 +37,21 @@ impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
         let mut tree = Self::from_records(records, max_record_count);
         tree.sparse_count = sparse_chunks.iter().flatten().count();
         tree.sparse_chunks = sparse_chunks;
-        for range in tree.list_sparse_ranges() {
-            tree.records.release_memory(range);
-        }
         Ok(tree)
     }
 
-    /// Returns the runs of records that are in sparse chunks.
-    pub(super) fn list_sparse_ranges(&self) -> Vec<Range<usize>> {
-        let (mut ranges, mut start) = (Vec::new(), 0);
+    /// Frees the dense memory of all sparse chunks. Call it from time to time: where a huge page has
+    /// dense chunks too, the kernel slowly makes all of it resident again.
+    pub fn release_sparse_memory(&mut self) {
+        let mut start = 0;
         for run in (self.sparse_chunks).chunk_by(|left, right| left.is_some() == right.is_some()) {
             let end = start + run.len() * CHUNK_LENGTH;
-            ranges.extend(run[0].as_ref().map(|_| start..end));
+            if run[0].is_some() {
+                self.records.release_memory(start..end);
+                self.levels.release_lower_levels(start..end);
+            }
             start = end;
         }
-        ranges
     }
 
     /// Returns the chunk of record `index` if that is sparse.

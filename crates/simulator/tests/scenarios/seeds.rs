@@ -30,6 +30,16 @@ fn continue_without_the_faulty_operators_in_the_fixed_schedules() {
 }
 
 #[test]
+fn keep_every_promise_in_seeds_with_retired_receipts() {
+    for seed in 900_000_000..900_000_012 {
+        run_scenario(&Scenario::generate(seed, None)).unwrap_or_else(|error| panic!("{error}"));
+    }
+    for seed in (900_000_000..900_000_003).chain(1_900_000_000..1_900_000_003) {
+        run_schedule(seed).unwrap_or_else(|error| panic!("{error}"));
+    }
+}
+
+#[test]
 fn repeat_the_trace_of_a_schedule() {
     let traces = [100, 100, 101].map(|seed| run_schedule(seed).unwrap().trace_hash);
     assert!(

@@ -24,6 +24,53 @@ fn resume_signing_after_all_operators_rebuild_at_once() -> Result<(), Violation>
 }
 
 #[test]
+fn repair_a_corrupt_page_under_load_and_prune_after_a_wipe() -> Result<(), Violation> {
+    let setup = Setup {
+        has_retired_receipts: true,
+        ..Setup::new(4)
+    };
+    let scenario = Scenario {
+        load_ms: 120_000,
+        request_interval_ms: 100,
+        ..Scenario::new(0, setup)
+    };
+    let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
+    let has_pruned = |cluster: &Cluster| {
+        let ledgers = all.iter().map(|id| cluster.get_frontend(*id)?.get_ledger());
+        (ledgers
+            .flatten()
+            .filter(|ledger| ledger.count_pruned_receipts() > 32_000))
+        .count()
+            == 4
+    };
+    cluster.run_until(30_000, |cluster| has_pruned(cluster))?;
+    let (damaged, wiped, id) = (OperatorId(1), OperatorId(2), vidalia_types::ReceiptId(1));
+    let can_prove = |cluster: &Cluster, operator| {
+        (cluster.get_frontend(operator))
+            .is_some_and(|frontend| frontend.prove_receipt(id, None).is_ok())
+    };
+    assert!(can_prove(&cluster, damaged));
+    assert!((cluster.get_disks(damaged).data).flip_bit("retired/receipts-000000", 9_000));
+    assert!(!can_prove(&cluster, damaged));
+    cluster.run_until(15_000, |cluster| can_prove(cluster, damaged))?;
+    assert_eq!(
+        cluster
+            .get_frontend(damaged)
+            .unwrap()
+            .get_status()
+            .rebuild_count,
+        0
+    );
+    cluster.stop_operator(wiped);
+    cluster.get_disks(wiped).wipe_data();
+    cluster.start_operator(wiped)?;
+    cluster.run_until(30_000, |cluster| {
+        can_prove(cluster, wiped) && has_pruned(cluster)
+    })?;
+    cluster.run_until_checkpoint(&all, 5_000)
+}
+
+#[test]
 fn continue_replay_after_a_peer_has_supplied_some_blocks() -> Result<(), Violation> {
     let scenario = build_idle_scenario(0, 4);
     let (mut cluster, quorum) = (Cluster::open(&scenario)?, list_operators(0..3));
