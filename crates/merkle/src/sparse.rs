@@ -148,8 +148,8 @@ impl<R: Record> SparseChunk<R> {
     /// Starts to load what locates the record at `index` into the cache.
     #[inline]
     pub(crate) fn prefetch_page(&self, index: usize) {
-        prefetch_index(&self.mask.0, index / PAGE_LENGTH % PAGE_COUNT);
-        prefetch_index(&self.starts, index / PAGE_LENGTH % PAGE_COUNT);
+        prefetch_index(&self.mask.0[..], index / PAGE_LENGTH % PAGE_COUNT);
+        prefetch_index(&self.starts[..], index / PAGE_LENGTH % PAGE_COUNT);
     }
 
     /// Returns the record at `index`, in the chunk or in the tree, unless it is pruned.
