@@ -53,10 +53,7 @@ impl LedgerReader {
             };
             // A retired receipt stays so. One that was active at any time since the view thus was in it.
             let tables = self.shared.tables.read();
-            (tables.receipts.get_records()[range.clone()]
-                .iter()
-                .zip(start..))
-            .for_each(|(record, index)| visit(index, record));
+            (tables.receipts).visit_records(range.clone(), &mut visit);
             (tables.receipts).visit_changes(&view.receipts, range, |index, old| visit(index, &old));
             drop(tables);
             let indexes = BTreeSet::from_iter(indexes).into_iter();
