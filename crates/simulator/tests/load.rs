@@ -3,7 +3,9 @@
 
 use std::ops::RangeInclusive;
 
-use vidalia_simulator::{Hardware, LoadFault, LoadReport, LoadTest, run_load_test};
+use vidalia_simulator::{
+    ApiForgery, FaultKind, Hardware, LoadFault, LoadReport, LoadTest, run_load_test,
+};
 use vidalia_types::limits::MAX_CHECKPOINT_LAG_MS;
 
 const OPERATOR_COUNT: u16 = 16;
@@ -263,4 +265,16 @@ fn prove_on_time_when_banned_operators_lead_and_inform_a_subset() {
             .iter()
             .all(|report| report.views.values().any(|view| view.is_leader_faulty))
     );
+}
+
+#[test]
+fn verify_block_proofs_within_a_second_although_a_third_serves_stale_blocks() {
+    let runs = Runs::run_case("healthy", |test| {
+        let lie = FaultKind::LyingToClients(ApiForgery::StaleBlock { age_ms: 0 });
+        (test.load_ms, test.faults) = (6_000, vec![LoadFault::Byzantine(lie)]);
+    });
+    assert!(runs.compute_max(|report| report.compute_block_proof_ms(1_000.., 99)) <= 1_000);
+    for report in &runs.0 {
+        assert!(report.compute_block_proof_ms(.., 50) > report.compute_acknowledgment_ms(.., 50));
+    }
 }
