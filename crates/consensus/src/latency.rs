@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use crate::{Progress, context::Context};
+use crate::{Progress, context::Context, deadline_budget::Measurements};
 
 const ROUND_TRIP_SAMPLES: usize = 5;
 const WRITE_SAMPLES: usize = 32;
@@ -142,54 +142,20 @@ impl Latency {
         true
     }
 
-    /// Returns the round trip to the slowest member of the nearest quorum, this operator included.
-    /// Faulty members cannot raise it above that to an honest one while all of those are reachable.
-    pub fn find_quorum_round_trip_ms(&self, context: &Context, now_ms: u64) -> Option<u64> {
-        self.find_round_trip_ms(context, now_ms, context.committee.get_quorum(), 50)
-    }
-
-    /// Returns the round trip to the slowest of the nearest `f + 1` other members. Faulty members
-    /// cannot lower it below that to the nearest honest one.
-    pub fn find_majority_round_trip_ms(&self, context: &Context, now_ms: u64) -> Option<u64> {
-        self.find_round_trip_ms(context, now_ms, context.committee.get_fault_limit() + 2, 50)
-    }
-
-    /// Returns the duration of a round in which every link is as slow as it recently was once. A
-    /// round waits for its slowest link, so under loss or load that is typical. It has a limit,
-    /// because a faulty successor can use all the time that an honest one gets.
-    pub fn estimate_slow_round_ms(&self, context: &Context, now_ms: u64) -> u64 {
-        let round_trip_ms = self
-            .find_round_trip_ms(context, now_ms, context.committee.get_quorum(), 99)
-            .unwrap_or(0);
-        let write_ms = self.estimate_write_ms();
-        let (round_ms, timing) = (round_trip_ms + write_ms, &context.timing);
-        // What a successor's term does not allow for counts twice: load also delays verification.
-        let excess_ms = round_ms.saturating_sub(timing.timeout_ms * 55 / 300);
-        (round_ms + excess_ms).min(timing.round_trip_ms.end)
-    }
-
-    /// Returns the round trip to the slowest of the nearest `member_count` members, this operator
-    /// included, with the `percent` percentile of each link.
-    fn find_round_trip_ms(
-        &self,
-        context: &Context,
-        now_ms: u64,
-        member_count: usize,
-        percent: usize,
-    ) -> Option<u64> {
-        let find_round_trip_ms = |(member, link): (usize, &Link)| {
+    pub fn collect_measurements(&self, context: &Context, now_ms: u64) -> Measurements {
+        let find_round_trips_ms = |(member, link): (usize, &Link)| {
             if Some(member) == context.own_member {
-                return Some(0);
+                return Some((0, 0));
             }
-            let is_reachable = now_ms <= link.last_progress?.1 + context.timing.max_report_age_ms;
-            link.round_trips
-                .find_percentile_ms(percent)
-                .filter(|_| is_reachable)
+            let median_ms = self.find_link_round_trip_ms(context, now_ms, member)?;
+            Some((median_ms, link.round_trips.find_percentile_ms(99)?))
         };
-        let mut times_ms =
-            Vec::from_iter(self.links.iter().enumerate().filter_map(find_round_trip_ms));
-        times_ms.sort_unstable();
-        times_ms.get(member_count - 1).copied()
+        let links = self.links.iter().enumerate();
+        Measurements {
+            round_trips_ms: links.filter_map(find_round_trips_ms).collect(),
+            quorum: context.committee.get_quorum(),
+            write_ms: self.estimate_write_ms(),
+        }
     }
 
     /// Returns the median round trip to `member`, if that is a reachable peer.
@@ -216,15 +182,5 @@ impl Latency {
         let mut delays_ms = Vec::from_iter(self.links.iter().filter_map(find_delay_ms));
         delays_ms.sort_unstable();
         delays_ms.get(delays_ms.len() / 2).copied().unwrap_or(0)
-    }
-
-    /// Returns by how much a round exceeds what the configured timeout allows for.
-    pub fn compute_round_excess_ms(&self, context: &Context, now_ms: u64) -> u64 {
-        let timing = &context.timing;
-        let round_trip_ms = self.find_quorum_round_trip_ms(context, now_ms).unwrap_or(0);
-        let write_ms = self.estimate_write_ms();
-        round_trip_ms.clamp(timing.round_trip_ms.start, timing.round_trip_ms.end)
-            - timing.round_trip_ms.start
-            + write_ms.saturating_sub(timing.write_ms)
     }
 }

@@ -38,6 +38,8 @@ struct Ballot {
     data: VoteData,
     votes: ShareSet,
     last_voter: usize,
+    /// How long the votes of some members have waited for batches.
+    batch_waits_ms: BTreeMap<usize, u16>,
     sent_ms: u64,
     resend_ms: u64,
     /// For each lane, the voters that asked this leader for a batch of it.
@@ -86,6 +88,12 @@ impl Leader {
         }
     }
 
+    pub fn record_batch_wait(&mut self, member: usize, round: Round, wait_ms: u16) {
+        if let Some(ballot) = (self.ballot.as_mut()).filter(|ballot| ballot.data.round == round) {
+            ballot.batch_waits_ms.insert(member, wait_ms);
+        }
+    }
+
     /// Returns the outstanding proposal, with every digest, if it is for the block with `hash`.
     pub fn find_proposal(&self, hash: BlockHash) -> Option<&Proposal> {
         let ballot = self.ballot.as_ref()?;
@@ -125,8 +133,9 @@ impl Leader {
         let votes = context.try_aggregate(Statement::Vote(ballot.data), &mut ballot.votes)?;
         let ballot = self.ballot.take()?;
         let (duration_ms, interval_ms) = (now_ms - ballot.sent_ms, self.interval_ms);
-        self.selector
-            .record_round(context, now_ms, votes.signers, duration_ms);
+        let wait_ms = ballot.batch_waits_ms.get(&ballot.last_voter).copied();
+        let durations_ms = (duration_ms, wait_ms.unwrap_or(0).into());
+        (self.selector).record_round(context, now_ms, votes.signers, durations_ms);
         if duration_ms > context.timing.slow_round_ms {
             let (round, fetched_lane_count) = (ballot.data.round, ballot.fetchers.len());
             let last_voter = context.get_operator(ballot.last_voter);
@@ -236,6 +245,7 @@ impl Leader {
             data,
             votes: ShareSet::new(),
             last_voter: 0,
+            batch_waits_ms: BTreeMap::new(),
             sent_ms: now.monotonic_ms,
             resend_ms: now.monotonic_ms + context.timing.resend_ms,
             fetchers: BTreeMap::new(),

@@ -1,21 +1,22 @@
 //! The one rule for complaints: an operator complains while an obligation of the leader is overdue.
 //!
-//! Any honest leader can meet each obligation. Deadlines grow with the delays that this operator
-//! measures without the leader, so nobody blames it for what every successor would suffer too.
+//! Any honest leader can meet each obligation. This module tracks from when each counts, and
+//! `DeadlineBudget` says for how long.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use vidalia_types::{Now, limits::MAX_CHECKPOINT_LAG_MS};
 
-use crate::{backoff::Backoff, latency::Durations, timing::Timing};
+use crate::{
+    backoff::Backoff,
+    deadline_budget::{DeadlineBudget, Measurements, ROUNDS_UNTIL_COMMIT},
+    latency::Durations,
+    timing::Timing,
+};
 
 /// Commits over which the commit rate is judged.
 const RATE_WINDOW_COMMITS: usize = 6;
 const COMMIT_INTERVAL_SAMPLES: usize = 32;
-/// Rounds until a commit: the view change or a round in progress, and two votes.
-const ROUNDS_UNTIL_COMMIT: u64 = 3;
-/// The faulty successors of a failed leader with which a period must be on time.
-const MAX_FAULTY_SUCCESSORS: u64 = 5;
 
 /// What a leader must do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,10 +83,7 @@ pub(crate) struct Observations {
     pub batch_deadline_ms: Option<u64>,
     /// Whether more members complain than can be faulty.
     pub has_honest_complaint: bool,
-    /// See `Latency::compute_round_excess_ms`.
-    pub round_excess_ms: u64,
-    /// See `Latency::estimate_slow_round_ms`.
-    pub slow_round_ms: u64,
+    pub budget: DeadlineBudget,
 }
 
 pub(crate) struct LeaderMonitor {
@@ -137,90 +135,57 @@ impl LeaderMonitor {
         self.progress_ms[self.progress_ms.len() - 1]
     }
 
+    pub fn build_budget(&self, measured: &Measurements) -> DeadlineBudget {
+        DeadlineBudget::new(&self.timing, self.get_timeout_ms(), measured)
+    }
+
     /// Returns the time from which `obligation` is overdue, or `None` while it does not apply.
     fn find_deadline_ms(&self, obligation: Obligation, observed: &Observations) -> Option<u64> {
-        let (timeout_ms, excess_ms) = (self.get_timeout_ms(), observed.round_excess_ms);
+        let budget = &observed.budget;
         Some(match obligation {
-            // This is below the timeout and does not restart with the view, so successors that
-            // failed together with the leader are skipped at once.
             Obligation::Respond => observed.leader_silence_ms.map_or(0, |silence_ms| {
-                observed.now_ms - silence_ms + timeout_ms * 3 / 4 + 1
+                observed.now_ms - silence_ms + budget.compute_silence_ms()
             }),
-            // It takes one round of the three to a first commit.
             Obligation::OpenView if self.is_proposal_awaited => {
                 let median_ms = self.commit_intervals.find_percentile_ms(50)?;
-                self.view_start_ms + (median_ms * 5 / 2).max(timeout_ms / 3 + 2 * excess_ms)
+                self.view_start_ms + budget.compute_opening_ms(median_ms)
             }
             Obligation::OpenView => return None,
-            // A view lasts for the shortest honest timeout, not the longest.
             Obligation::Commit => {
-                let timeout_ms = if observed.has_honest_complaint {
-                    self.timing.timeout_ms
-                } else {
-                    timeout_ms
-                };
-                self.get_last_progress_ms() + timeout_ms + ROUNDS_UNTIL_COMMIT * excess_ms
+                self.get_last_progress_ms()
+                    + budget.compute_commit_ms(observed.has_honest_complaint)
             }
             Obligation::KeepCommitRate => {
-                let round_count = self.progress_ms.len() as u64 + 1;
-                self.progress_ms[0] + round_count * timeout_ms / 2 + (round_count + 1) * excess_ms
+                self.progress_ms[0] + budget.compute_commits_ms(self.progress_ms.len() as u64)
             }
             Obligation::ClosePeriod => self.find_closing_deadline_ms(observed)?,
             Obligation::EndEpoch => {
-                observed.switch_ready_ms?.max(self.view_start_ms) + 5 * timeout_ms
+                observed.switch_ready_ms?.max(self.view_start_ms) + budget.compute_switch_ms()
             }
             Obligation::OrderBatches => {
-                observed.batch_deadline_ms? + 2 * ROUNDS_UNTIL_COMMIT * excess_ms
+                observed.batch_deadline_ms? + budget.compute_omission_grace_ms()
             }
         })
     }
 
-    /// A period must be closed one timeout after its end, and a successor gets 55% of a timeout.
-    /// By default, a leader and five successors can then fail within `MAX_CHECKPOINT_LAG_MS`.
     fn find_closing_deadline_ms(&self, observed: &Observations) -> Option<u64> {
-        let (now_ms, lag_ms) = (observed.now_ms, observed.closing_lag_ms);
-        let timeout_ms = self.get_timeout_ms();
-        let extension_ms = ROUNDS_UNTIL_COMMIT * observed.round_excess_ms;
-        let compute_deadline_ms = |max_lag_ms: u64, term_ms: u64| {
-            (now_ms + max_lag_ms)
-                .saturating_sub(lag_ms)
-                .max(self.view_start_ms + term_ms)
-        };
-        let takeover_ms = timeout_ms * 55 / 100 + extension_ms;
-        // Slow rounds may use only the time that the remaining faulty successors and an honest one do
-        // not need. Each of them starts a message delay after the previous deadline. Unlike a
-        // successor, the leader has full blocks in progress at the period's end.
-        let successor_count = MAX_FAULTY_SUCCESSORS.saturating_sub(self.failed_view_count) + 1;
-        let reserved_ms = successor_count * (takeover_ms + timeout_ms * 3 / 40);
-        let max_slow_lag_ms = MAX_CHECKPOINT_LAG_MS.saturating_sub(reserved_ms);
-        let commit_ms = ROUNDS_UNTIL_COMMIT * observed.slow_round_ms;
-        let deadline_ms = compute_deadline_ms(2 * commit_ms, commit_ms)
-            .min(compute_deadline_ms(max_slow_lag_ms, 0))
-            .max(compute_deadline_ms(timeout_ms + extension_ms, takeover_ms));
-        let can_successor_close =
-            lag_ms + deadline_ms + takeover_ms <= now_ms + MAX_CHECKPOINT_LAG_MS;
-        // A leader that has committed cannot keep an increased timeout to delay periods: only a
-        // successor can show whether the network is still slow.
-        let term_end_ms = compute_deadline_ms(
-            self.timing.timeout_ms.max(MAX_CHECKPOINT_LAG_MS / 2) + extension_ms,
-            self.timing.backoff_term_ms,
-        );
-        let deadlines_ms = [
-            can_successor_close.then_some(deadline_ms),
-            self.has_used_backoff().then_some(term_end_ms),
+        let (budget, lag_ms) = (&observed.budget, observed.closing_lag_ms);
+        let end_ms = observed.now_ms as i64 - lag_ms as i64;
+        let start_lag_ms = self.view_start_ms as i64 - end_ms;
+        let max_lags_ms = [
+            budget.find_closing_lag_ms(start_lag_ms, self.failed_view_count),
+            (self.has_used_backoff()).then(|| budget.compute_backoff_lag_ms(start_lag_ms)),
         ];
-        deadlines_ms
-            .into_iter()
-            .flatten()
-            .min()
-            .filter(|_| lag_ms > 0)
+        let max_lag_ms = max_lags_ms.into_iter().flatten().min()?;
+        (lag_ms > 0).then(|| max_lag_ms.saturating_add_signed(end_ms))
     }
 
     /// Returns the first overdue obligation, or else the one with the earliest deadline.
     pub fn find_next_obligation(&self, observed: &Observations) -> (Obligation, u64) {
         (Obligation::ALL.into_iter())
             .filter_map(|obligation| {
-                let takeover_ms = obligation.count_takeover_rounds() * observed.slow_round_ms;
+                let takeover_ms =
+                    (observed.budget).compute_takeover_ms(obligation.count_takeover_rounds());
                 let deadline_ms = self.find_deadline_ms(obligation, observed)?;
                 Some((
                     obligation,
@@ -258,15 +223,17 @@ impl LeaderMonitor {
             .record_contact(&self.timing, member, absence_ms);
     }
 
-    /// Records the result of `Latency::find_majority_round_trip_ms`.
-    pub fn record_majority_round_trip(&mut self, round_trip_ms: u64) {
-        self.backoff
-            .record_majority_round_trip(&self.timing, round_trip_ms);
-    }
-
-    /// Records the result of `Latency::find_quorum_round_trip_ms`.
-    pub fn record_round_trip(&mut self, round_trip_ms: u64) {
-        self.backoff.record_round_trip(&self.timing, round_trip_ms);
+    /// Passes two round trips to the backoff. Faulty members cannot lower the first below that to the
+    /// nearest honest member, or raise the second above that to the most distant one.
+    pub fn record_round_trips(&mut self, measured: &Measurements, fault_limit: usize) {
+        let [majority_ms, quorum_ms] = [fault_limit + 2, measured.quorum]
+            .map(|rank| measured.find_round_trip_ms(rank, |(median_ms, _)| *median_ms));
+        if let Some(round_trip_ms) = majority_ms {
+            (self.backoff).record_majority_round_trip(&self.timing, round_trip_ms);
+        }
+        if let Some(round_trip_ms) = quorum_ms {
+            self.backoff.record_round_trip(&self.timing, round_trip_ms);
+        }
     }
 
     /// Records evidence that the leader of the current view has proposed.
@@ -318,12 +285,12 @@ impl LeaderMonitor {
         now: Now,
         timestamp_ms: u64,
         highest_ms: Option<u64>,
-        round_excess_ms: u64,
+        measured: &Measurements,
     ) {
         self.record_proposal();
         let round_ms = self.timing.round_ms;
         let is_stale =
-            now.unix_ms > timestamp_ms + self.get_timeout_ms() + 2 * (round_ms + round_excess_ms);
+            now.unix_ms > timestamp_ms + self.build_budget(measured).compute_max_block_age_ms();
         let highest_ms = highest_ms.unwrap_or(now.unix_ms);
         let is_stopped = now.unix_ms > highest_ms + 2 * round_ms
             && highest_ms < self.progress_timestamp_ms + round_ms / 2;

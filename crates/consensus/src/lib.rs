@@ -17,6 +17,7 @@ mod bounded_list;
 mod certificate;
 mod chain;
 mod context;
+mod deadline_budget;
 mod engine;
 mod execution_delay;
 mod handover_votes;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_types::{
     Batch, BatchDigest, BatchHeader, Block, BlockHash, BlsSignature, ComplaintCertificate, Epoch,
-    OperatorId, QuorumCertificate, RegistryId, Signature, View, VoteData, encode,
+    OperatorId, QuorumCertificate, RegistryId, Round, Signature, View, VoteData, encode,
     limits::MAX_OPERATORS,
 };
 
@@ -99,6 +99,11 @@ pub enum Body {
     Handover {
         data: VoteData,
         signature: BlsSignature,
+    },
+    /// How long the sender's next vote, in `round`, has waited for the batches of the proposal.
+    BatchWait {
+        round: Round,
+        wait_ms: u16,
     },
 }
 

@@ -42,7 +42,7 @@ fn iterate_due_times<'a>(
 /// the lanes, so it takes every batch that voters hold, and the earliest due ones if they exceed a block.
 ///
 /// A vote waits for every batch, and a commit for two votes. The leader therefore *holds* each batch
-/// back for a time, which grows by the excess of every slow round and falls steadily. At its limit, it
+/// back for a time, which grows by what batches add to every slow round and falls steadily. At its limit, it
 /// orders only what voters report, so that rounds stay quick and the backlog waits in the lanes.
 pub(crate) struct Selector {
     /// Until when each lane is ordered only from reports.
@@ -73,16 +73,19 @@ impl Selector {
     }
 
     /// Records a round that `signers` certified. A long one shows that a needed voter is behind the
-    /// quorum of reports, which may include members that do not vote.
+    /// quorum of reports, which may include members that do not vote. Its last vote has waited
+    /// `batch_wait_ms`; no hold time would have saved the rest, as on a machine that was stopped.
     pub fn record_round(
         &mut self,
         context: &Context,
         now_ms: u64,
         signers: u128,
-        duration_ms: u64,
+        (duration_ms, batch_wait_ms): (u64, u64),
     ) {
         let (timing, min_ms) = (&context.timing, context.timing.repair_grace_ms);
-        let excess_ms = duration_ms.saturating_sub(timing.slow_round_ms);
+        let excess_ms = duration_ms
+            .saturating_sub(timing.slow_round_ms)
+            .min(batch_wait_ms);
         let hold_ms = (self.get_hold_ms(now_ms) + excess_ms).min(timing.hold_limit_ms.end);
         self.hold_end_ms = now_ms + hold_ms * 100 / HOLD_DECAY_PERCENT;
         self.last_quorum = signers;

@@ -200,9 +200,9 @@ impl Consensus {
             if commit.block.round.view == self.get_view() {
                 let highest = self.chain.get_block(&self.chain.highest.data.block_hash);
                 let highest_ms = highest.map(|block| block.timestamp_ms);
-                let excess_ms = self.latency.compute_round_excess_ms(&self.context, now_ms);
+                let measured = self.latency.collect_measurements(&self.context, now_ms);
                 self.monitor
-                    .record_commit(now, commit.block.timestamp_ms, highest_ms, excess_ms);
+                    .record_commit(now, commit.block.timestamp_ms, highest_ms, &measured);
                 self.omissions
                     .record_commit(now_ms, passed_ms, self.monitor.get_timeout_ms());
             }

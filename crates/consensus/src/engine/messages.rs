@@ -45,6 +45,8 @@ impl Consensus {
             }
             Body::Proposal(proposal) => self.handle_proposal(now, sender, proposal),
             Body::Vote { data, signature } => self.handle_vote(sender, data, signature),
+            Body::BatchWait { round, wait_ms } => (self.leader.iter_mut())
+                .for_each(|leader| leader.record_batch_wait(sender, round, wait_ms)),
             Body::Handover { data, signature } => {
                 self.handover.record_vote(sender, data, signature)
             }

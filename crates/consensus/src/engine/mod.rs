@@ -620,9 +620,14 @@ impl Consensus {
         else {
             return;
         };
-        let duration_ms = now.monotonic_ms - candidate.received_ms;
-        if duration_ms > self.context.timing.round_ms / 2 {
-            tracing::debug!(round = %candidate.block.round, duration_ms, "slow vote");
+        let (round, wait_ms) = (
+            candidate.block.round,
+            now.monotonic_ms - candidate.received_ms,
+        );
+        if wait_ms > self.context.timing.tick_ms {
+            tracing::debug!(%round, wait_ms, "slow vote");
+            let wait_ms = u16::try_from(wait_ms).unwrap_or(u16::MAX);
+            (self.context).send_message(candidate.leader, Body::BatchWait { round, wait_ms });
         }
         self.unsynced_report = candidate.needs_report.then_some(candidate.leader);
     }

@@ -4,7 +4,8 @@ use vidalia_types::{ComplaintCertificate, Now, Round, View};
 
 use super::Consensus;
 use crate::{
-    Body, Statement, leader::Leader, leader_monitor::Observations, omission::OmissionMonitor,
+    Body, Statement, deadline_budget::Measurements, leader::Leader, leader_monitor::Observations,
+    omission::OmissionMonitor,
 };
 
 impl Consensus {
@@ -74,7 +75,8 @@ impl Consensus {
 
     fn enter_view(&mut self, now: Now, certificate: ComplaintCertificate) {
         let now_ms = now.monotonic_ms;
-        self.monitor.change_view(self.observe_leader(now));
+        let measured = self.latency.collect_measurements(&self.context, now_ms);
+        (self.monitor).change_view(self.observe_leader(now, &measured));
         let has_voted = self.safety.last_vote.round.view == self.get_view();
         self.spread_view_certificate(certificate);
         self.safety.view_certificate = certificate;
@@ -134,7 +136,7 @@ impl Consensus {
             && members.filter(has_misbehaved).count() <= self.context.committee.get_fault_limit()
     }
 
-    fn observe_leader(&self, now: Now) -> Observations {
+    fn observe_leader(&self, now: Now, measured: &Measurements) -> Observations {
         let (context, now_ms, leader) = (&self.context, now.monotonic_ms, self.get_leader_member());
         let is_leader_usable = self
             .peers
@@ -164,27 +166,17 @@ impl Consensus {
                 self.monitor.get_timeout_ms(),
             ),
             has_honest_complaint: self.pacemaker.has_honest_complaint(context, now_ms) && may_join,
-            slow_round_ms: self.latency.estimate_slow_round_ms(context, now_ms),
-            round_excess_ms: self.latency.compute_round_excess_ms(context, now_ms),
+            budget: self.monitor.build_budget(measured),
         }
     }
 
     pub(super) fn monitor_leader(&mut self, now: Now) {
         let now_ms = now.monotonic_ms;
-        if let Some(round_trip_ms) = self
-            .latency
-            .find_majority_round_trip_ms(&self.context, now_ms)
-        {
-            self.monitor.record_majority_round_trip(round_trip_ms);
-        }
-        if let Some(round_trip_ms) = self
-            .latency
-            .find_quorum_round_trip_ms(&self.context, now_ms)
-        {
-            self.monitor.record_round_trip(round_trip_ms);
-        }
-        let (obligation, deadline_ms) =
-            self.monitor.find_next_obligation(&self.observe_leader(now));
+        let measured = self.latency.collect_measurements(&self.context, now_ms);
+        (self.monitor).record_round_trips(&measured, self.context.committee.get_fault_limit());
+        let (obligation, deadline_ms) = self
+            .monitor
+            .find_next_obligation(&self.observe_leader(now, &measured));
         let notice_ms = deadline_ms.saturating_sub(self.context.timing.notice_lead_ms);
         match [notice_ms, deadline_ms].into_iter().find(|ms| *ms > now_ms) {
             Some(next_ms) => self.next_tick_ms = self.next_tick_ms.min(next_ms),

@@ -63,6 +63,12 @@ fn finish_round_with_voters(harness: &mut Harness, block: &Block, voters: Range<
         .expect("a proposal")
 }
 
+/// Makes the last voter of `finish_round` report that it has waited `wait_ms` for the batches of `block`.
+fn deliver_batch_wait(harness: &mut Harness, block: &Block, wait_ms: u64) {
+    let (round, wait_ms) = (block.round, wait_ms as u16);
+    harness.deliver_message(2, Body::BatchWait { round, wait_ms });
+}
+
 fn count_batches(block: &Block, lane: u16) -> usize {
     block
         .batches
@@ -192,6 +198,7 @@ fn order_backlog_from_reports_after_slow_round() {
             harness.deliver_message(operator, Body::Report(progress));
         }
         harness.advance_time(round_ms);
+        deliver_batch_wait(&mut harness, &block, round_ms);
         assert_eq!(
             count_batches(&finish_round(&mut harness, &block), 1),
             expected_count
@@ -200,16 +207,26 @@ fn order_backlog_from_reports_after_slow_round() {
 }
 
 #[test]
-fn hold_new_batches_back_for_the_excess_of_a_slow_round() {
-    for (round_ms, age_ms, expected_count) in [(150, 0, 1), (300, 100, 0), (300, 200, 1)] {
+fn hold_new_batches_back_for_what_batches_have_added_to_a_slow_round() {
+    for (round_ms, wait_ms, age_ms, expected_count) in [
+        (150, 150, 0, 1),
+        (300, 300, 100, 0),
+        (300, 300, 200, 1),
+        (300, 50, 100, 1),
+    ] {
         let mut harness = Harness::start_fresh(0);
         open_view(&mut harness);
         let block = take_proposal(&mut harness).unwrap();
         harness.advance_time(round_ms - age_ms);
         harness.deliver_message(1, Body::Batch(build_batch(1, 1, &build_request(0, 0))));
         harness.advance_time(age_ms);
+        deliver_batch_wait(&mut harness, &block, wait_ms);
         let next = finish_round(&mut harness, &block);
-        assert_eq!(next.batches.len(), expected_count, "{round_ms}, {age_ms}");
+        assert_eq!(
+            next.batches.len(),
+            expected_count,
+            "{round_ms}, {wait_ms}, {age_ms}"
+        );
     }
 }
 

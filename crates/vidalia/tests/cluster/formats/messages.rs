@@ -173,6 +173,10 @@ fn encode_consensus_messages() -> Samples {
             data: VOTE,
             signature,
         },
+        Body::BatchWait {
+            round: VOTE.round,
+            wait_ms: 27,
+        },
     ];
     encode_values("consensus", &bodies)
 }
