@@ -152,14 +152,24 @@ tests:
             exp_annotations: {summary: "The core thread of bad is busy 65% of the time"}
   - interval: 1m
     input_series:
-      - {series: 'vidalia_disk_full_days{instance="bad", directory="data"}', values: "6x30"}
-      - {series: 'vidalia_disk_full_days{instance="good", directory="data"}', values: "7x30"}
+      - {series: 'vidalia_resource_used_percent{instance="bad", resource="lifetime_limit"}', values: "80x30"}
+      - {series: 'vidalia_resource_used_percent{instance="good", resource="lifetime_limit"}', values: "79x30"}
+    alert_rule_test:
+      - alertname: VidaliaLimitNear
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning, resource: lifetime_limit}
+            exp_annotations: {summary: "bad has used 80% of lifetime_limit; vidalia status has the details"}
+  - interval: 1m
+    input_series:
+      - {series: 'vidalia_disk_full_days{instance="bad", directory="data"}', values: "29x30"}
+      - {series: 'vidalia_disk_full_days{instance="good", directory="data"}', values: "30x30"}
     alert_rule_test:
       - alertname: VidaliaDiskFilling
         eval_time: 30m
         exp_alerts:
           - exp_labels: {instance: bad, severity: warning, directory: data}
-            exp_annotations: {summary: "The data disk of bad is full in 6 days; add space, or set archive_url"}
+            exp_annotations: {summary: "The data disk of bad is full in 29 days; add space, or set archive_url"}
   - interval: 1m
     input_series:
       - {series: 'vidalia_disk_free_bytes{instance="bad", directory="data"}', values: "15e9 15e9"}

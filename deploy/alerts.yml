@@ -65,8 +65,13 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The core thread of {{ $labels.instance }} is busy {{ $value | humanizePercentage }} of the time"}
+      - alert: VidaliaLimitNear
+        expr: vidalia_resource_used_percent >= 80
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has used {{ $value }}% of {{ $labels.resource }}; vidalia status has the details"}
       - alert: VidaliaDiskFilling
-        expr: vidalia_disk_full_days < 7
+        expr: vidalia_disk_full_days < 30
         for: 30m
         labels: {severity: warning}
         annotations: {summary: "The {{ $labels.directory }} disk of {{ $labels.instance }} is full in {{ $value }} days; add space, or set archive_url"}

@@ -75,3 +75,8 @@ signature's way back account for 250 of the 265 ms by which the slowest 1% excee
 
 Cost of the series: 127 core-hours, of which 45 were lost to two faults of our scripts. One stopped the founders 12 s after they first signed, before a late
 machine had; the other gave a machine with a slow disk too little time to restore its directory.
+
+## The second question
+
+The simulator says that holding batches by the excess of slow rounds, fetching from near peers and three combiners halve the scenarios' latency, and that
+flow control now follows the capacity. Cures that worked in a model have failed on these machines before. Block proofs, packed snapshots and the capacity have not run at full size either.

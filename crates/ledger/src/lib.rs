@@ -53,7 +53,7 @@ pub use genesis::{
     GenesisRecords, compute_genesis_summary, write_generated_state, write_genesis_state,
 };
 pub use ledger::Ledger;
-pub use queries::{MAX_LISTING_LENGTH, VersionHeight};
+pub use queries::{MAX_LISTING_LENGTH, SiteUsage, VersionHeight};
 pub use reader::LedgerReader;
 pub use shared_state::LedgerContext;
 pub use signer_keys::KeyRole;

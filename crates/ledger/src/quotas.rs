@@ -1,14 +1,28 @@
 //! The two limits on a site's receipts (`docs/protocol/state.md`).
 //!
 //! `receipt_quota` bounds the active receipts. Retired ones keep their records, so the lifetime
-//! limit bounds all of them: it is the largest multiple of the quota that every site can have
-//! within `receipt_capacity`. Creating receipts within these limits never changes that multiple.
+//! limit bounds all of them. Creating receipts within these limits never takes another site's
+//! reserved turnovers.
 
 use vidalia_types::{
     ProtocolVersion, Receipt, ReceiptStatus, Rules, Site, SiteId, limits::MAX_SITES,
 };
 
 use crate::sites::SiteList;
+
+/// Multiple of its quota that is reserved for each site, from protocol version 4.
+const RESERVED_TURNOVERS: u64 = 10;
+/// Multiple of its quota up to which a site may take receipts that are reserved for nobody.
+const MAX_TURNOVERS: u64 = 100;
+
+/// Returns the bound of the number of receipts, retired ones included. A terms index has 32 bits.
+pub(crate) fn get_lifetime_capacity(rules: &Rules) -> u64 {
+    let factor = match rules.has_version(ProtocolVersion::V4) {
+        true => 2 * RESERVED_TURNOVERS,
+        false => 1,
+    };
+    (rules.parameters.receipt_capacity.saturating_mul(factor)).min(u32::MAX.into())
+}
 
 /// The active receipts of one site.
 #[derive(Clone, Copy, Default)]
@@ -92,7 +106,16 @@ pub(crate) fn is_within_lifetime_limit(
         return false;
     }
     let multiple = receipt_count.div_ceil(quota);
-    sites.quota_sums.sum_limits(multiple) <= rules.parameters.receipt_capacity
+    if sites.quota_sums.sum_limits(multiple) <= rules.parameters.receipt_capacity {
+        return true;
+    }
+    let reserved_multiple = multiple.min(RESERVED_TURNOVERS);
+    let summed_count = (reserved_multiple * quota).max(site.receipt_count);
+    let total_count = (sites.quota_sums.sum_limits(reserved_multiple))
+        .saturating_add(receipt_count.saturating_sub(summed_count));
+    rules.has_version(ProtocolVersion::V4)
+        && multiple <= MAX_TURNOVERS
+        && total_count <= get_lifetime_capacity(rules)
 }
 
 pub(crate) fn compute_lifetime_limit(rules: &Rules, sites: &SiteList, site: &Site) -> u64 {

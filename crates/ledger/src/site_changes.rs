@@ -9,6 +9,7 @@ use vidalia_types::{
 
 use crate::{
     error::require,
+    quotas::get_lifetime_capacity,
     tables::{Tables, get_account_capacity, get_receipt_capacity},
 };
 
@@ -25,14 +26,15 @@ impl Tables {
         let sites = others
             .map(|other| (other.limits, other.receipt_count))
             .chain([(limits, receipt_count)]);
-        let (receipt_quota, account_quota) = sites.fold((0u64, 0u32), |sums, (limits, count)| {
-            (
-                sums.0.saturating_add(limits.receipt_quota.max(count)),
-                sums.1.saturating_add(limits.account_quota),
-            )
-        });
+        let (mut receipt_quota, mut receipt_count, mut account_quota) = (0u64, 0u64, 0u32);
+        for (limits, count) in sites {
+            receipt_quota = receipt_quota.saturating_add(limits.receipt_quota);
+            receipt_count = receipt_count.saturating_add(limits.receipt_quota.max(count));
+            account_quota = account_quota.saturating_add(limits.account_quota);
+        }
         require(
             receipt_quota <= get_receipt_capacity(&self.rules.parameters)
+                && receipt_count <= get_lifetime_capacity(&self.rules)
                 && account_quota <= get_account_capacity(&self.rules.parameters),
             Outcome::CapacityExceeded,
         )

@@ -21,7 +21,7 @@ use crate::{
     splits::SplitIndex,
 };
 
-/// Returns the bound of the number of receipts, retired ones included. A terms index has 32 bits.
+/// Returns the bound of the sum of all receipt quotas.
 pub fn get_receipt_capacity(parameters: &Parameters) -> u64 {
     parameters.receipt_capacity.min(u32::MAX.into())
 }

@@ -13,6 +13,7 @@ use crate::{
     disk_usage::DiskUsage,
     http::{ApiError, finish_router},
     metrics::NodeCollector,
+    resource_usage::{ResourceUsage, list_resources},
     transport::PeerStatus,
 };
 
@@ -28,6 +29,7 @@ pub struct Diagnostics {
     pub peers: BTreeMap<OperatorId, PeerStatus>,
     /// By directory: `data` and `bulk`.
     pub disks: BTreeMap<String, DiskUsage>,
+    pub resources: BTreeMap<String, ResourceUsage>,
     pub archive: Option<ArchiveStatus>,
 }
 
@@ -60,6 +62,7 @@ pub(crate) fn build_admin_router(
             status: node.get_status(),
             peers: node.transport.get_peers(),
             disks: node.disks.get_usage(),
+            resources: list_resources(node.frontend.get_ledger()),
             archive: node.get_archive_status(),
         })
     };

@@ -14,6 +14,9 @@ use vidalia_storage::FileSystem;
 
 /// Less free space lasts only minutes at 30,000 transfers a second.
 pub const MIN_FREE_BYTES: u64 = 1_000_000_000;
+/// One hour of history at that rate. `deploy/alerts.yml` has this value and the next.
+const WARNING_FREE_BYTES: u64 = 16_000_000_000;
+const WARNING_DAYS_UNTIL_FULL: f64 = 30.0;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
 /// Six hours.
 const MAX_SAMPLES: usize = 4_320;
@@ -27,6 +30,11 @@ pub struct DiskUsage {
 }
 
 impl DiskUsage {
+    pub fn needs_warning(&self) -> bool {
+        self.free_bytes < WARNING_FREE_BYTES
+            || (self.days_until_full).is_some_and(|days| days < WARNING_DAYS_UNTIL_FULL)
+    }
+
     /// Compares the most free space in each half of `samples`, which ignores the space that a
     /// snapshot or a merge takes only for a while.
     fn from_samples(samples: &VecDeque<u64>) -> Option<Self> {

@@ -41,6 +41,7 @@ pub mod mirror_metrics;
 mod node;
 mod number_index;
 pub mod preflight;
+pub mod resource_usage;
 mod stage_trace;
 pub mod transport;
 mod upgrade;

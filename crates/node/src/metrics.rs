@@ -19,6 +19,7 @@ use crate::{
     archive::{ArchiveStatus, Archiver},
     clock::CoreClock,
     disk_usage::DiskMonitor,
+    resource_usage::{list_resources, read_memory_usage},
     transport::{ChannelCounters, TransportStatistics},
 };
 
@@ -174,12 +175,6 @@ fn write_governance(writer: &mut MetricWriter<'_>, frontend: &Frontend) -> fmt::
         .try_for_each(|(name, help, value)| writer.write_value((Gauge, name, help), value))
 }
 
-fn read_resident_bytes() -> Option<u64> {
-    let sizes = std::fs::read_to_string("/proc/self/statm").ok()?;
-    let page_count: u64 = sizes.split(' ').nth(1)?.parse().ok()?;
-    Some(page_count * rustix::param::page_size() as u64)
-}
-
 pub fn write_process(writer: &mut MetricWriter<'_>) -> fmt::Result {
     let descriptor = (Gauge, "release", "1 for the release of this program");
     writer.write_family(descriptor, "version", [(env!("CARGO_PKG_VERSION"), 1)])?;
@@ -188,7 +183,10 @@ pub fn write_process(writer: &mut MetricWriter<'_>) -> fmt::Result {
         "resident_memory_bytes",
         "Resident memory of the process",
     );
-    writer.write_value(descriptor, read_resident_bytes().unwrap_or(0))
+    writer.write_value(
+        descriptor,
+        read_memory_usage().map_or(0, |usage| usage.used),
+    )
 }
 
 fn write_resources(writer: &mut MetricWriter<'_>, node: &NodeCollector) -> fmt::Result {
@@ -196,6 +194,10 @@ fn write_resources(writer: &mut MetricWriter<'_>, node: &NodeCollector) -> fmt::
         node.disks.get_usage(),
         node.get_archive_status().unwrap_or_default(),
     );
+    let help = "Use of the memory, and of each limit by the site that is nearest to it";
+    let resources = list_resources(node.frontend.get_ledger());
+    let samples = (resources.iter()).map(|(name, usage)| (name, usage.compute_percent()));
+    writer.write_family((Gauge, "resource_used_percent", help), "resource", samples)?;
     let descriptor = (Gauge, "disk_free_bytes", "Free space of a directory");
     writer.write_family(
         descriptor,

@@ -8,6 +8,7 @@ mod holdings_scan;
 mod recent_changes;
 mod shard;
 mod site_index;
+mod site_usage;
 mod terms_reads;
 
 use std::ops::Range;
@@ -16,6 +17,7 @@ pub(crate) use holdings::Holdings;
 pub(crate) use recent_changes::RecentChanges;
 pub use recent_changes::VersionHeight;
 pub(crate) use site_index::SiteIndex;
+pub use site_usage::SiteUsage;
 use vidalia_types::{AccountId, Height, Receipt, ReceiptId, SiteId, queries::SiteQuota};
 
 use crate::{

@@ -182,7 +182,16 @@ impl Harness {
 
     /// Executes a block at `now_ms`, and advances the clock by 1 ms.
     pub fn execute_block(&mut self, requests: &[Vec<u8>]) -> ExecutionRecord {
+        self.execute_flagged_block(requests, false)
+    }
+
+    pub fn activate_version_4(&mut self) {
+        self.execute_flagged_block(&[], true);
+    }
+
+    fn execute_flagged_block(&mut self, requests: &[Vec<u8>], activates: bool) -> ExecutionRecord {
         let (block, batches) = build_block(&self.ledger, self.now_ms, requests, 7);
+        let block = Block { activates, ..block };
         let block_hash = block.compute_hash(&self.ledger.get_summary().registry_id);
         self.ledger.seal_periods(self.now_ms);
         self.now_ms += 1;

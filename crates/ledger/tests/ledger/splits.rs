@@ -186,6 +186,52 @@ fn reuse_quota_from_version_2_up_to_lifetime_limit_also_after_restart() {
     }
 }
 
+/// Returns the number of receipts that site 0 can issue and cancel, in all.
+fn exhaust_lifetime_limit(harness: &mut Harness) -> usize {
+    let harvests = std::iter::repeat_with(|| run_harvest(harness));
+    harvests.take_while(|count| *count > 0).sum()
+}
+
+#[test]
+fn reserve_ten_turnovers_for_each_site_while_another_issues_in_a_loop() {
+    // The site takes all that is not reserved in the first case, and 100 turnovers in the second.
+    for (receipt_quota, other_quota, expected_count) in [(4, 6, 140), (1, 9, 100)] {
+        let genesis = build_genesis(ProtocolVersion::V4, 10);
+        let mut harness = start_site_from(genesis, receipt_quota, &[]);
+        assert_eq!(add_site(&mut harness, other_quota), Committed);
+        assert_eq!(exhaust_lifetime_limit(&mut harness), expected_count);
+        let other = harness.reader.get_site_quota(SiteId(1)).unwrap();
+        assert_eq!(other.lifetime_limit, 200 - expected_count as u64);
+        assert!(other.lifetime_limit >= 10 * other_quota);
+    }
+}
+
+#[test]
+fn grant_quota_that_only_retired_receipts_occupied_from_version_4() {
+    let mut harness = start_site_from(build_genesis(ProtocolVersion::V4, 10), 5, &[]);
+    assert_eq!([(); 10].map(|()| run_harvest(&mut harness)), [5; 10]);
+    assert_eq!(add_site(&mut harness, 6), CapacityExceeded);
+    assert_eq!(add_site(&mut harness, 1), Committed);
+    assert_eq!(exhaust_lifetime_limit(&mut harness), 140);
+    assert_eq!(set_quota(&mut harness, 0), Committed);
+    assert_eq!(add_site(&mut harness, 9), Committed);
+    let usage = harness.reader.list_site_usage();
+    let lifetimes = usage.iter().filter(|usage| usage.name == "lifetime_limit");
+    let limits = Vec::from_iter(lifetimes.map(|usage| (usage.used, usage.limit)));
+    assert_eq!(limits, [(190, 0), (0, 1), (0, 9)]);
+}
+
+#[test]
+fn issue_for_ten_harvests_after_an_upgrade_at_the_lifetime_limit() {
+    let mut harness = start_site_from(build_genesis(ProtocolVersion::V3, 5), 5, &[]);
+    assert_eq!(exhaust_lifetime_limit(&mut harness), 5);
+    harness.activate_version_4();
+    harness.write_snapshot();
+    for mut harness in [harness.restart(), harness] {
+        assert_eq!([(); 10].map(|()| run_harvest(&mut harness)), [5; 10]);
+    }
+}
+
 #[test]
 fn grant_no_quota_from_capacity_that_retired_receipts_occupy() {
     let genesis = build_genesis(ProtocolVersion::V2, 20);

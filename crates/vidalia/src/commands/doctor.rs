@@ -37,6 +37,7 @@ use vidalia_node::{
     initial_log::is_initial_log_missing,
     load_secrets,
     preflight::{check_stored_data, open_archive},
+    resource_usage::ResourceUsage,
     witness_file::WitnessFile,
 };
 use vidalia_replica::{
@@ -57,8 +58,6 @@ use super::{
 
 /// The growth of the log and its index in one day at 30,000 requests per second.
 const PEAK_BYTES_PER_DAY: u64 = 432_000_000_000;
-const WARNING_FREE_BYTES: u64 = 16_000_000_000;
-const WARNING_DAYS_UNTIL_FULL: f64 = 7.0;
 /// Every vote waits for two calls of `fsync`, and a round takes 100 ms.
 const WARNING_SYNC_DURATION: Duration = Duration::from_millis(20);
 /// See statfs(2).
@@ -160,10 +159,29 @@ pub async fn run_checks(arguments: ConfigArguments, output: Output) -> CommandRe
         ("peers", peer_finding),
         ("clock", check_clock(&peers, &probe, diagnostics).await),
         ("signing", check_signing(diagnostics)),
+        ("limits", check_resources(diagnostics)),
         ("tcp", check_congestion_control()),
         ("cpu", check_cpu(&config, &genesis, diagnostics)),
     ];
     report_checks(results, output)
+}
+
+fn check_resources(diagnostics: Option<&Diagnostics>) -> Result<Finding> {
+    let Some(Diagnostics { resources, .. }) = diagnostics else {
+        return warn_if(
+            false,
+            "not checked, because the operator is stopped".to_owned(),
+        );
+    };
+    let texts = Vec::from_iter(
+        resources
+            .iter()
+            .map(|(name, usage)| format!("{name} {usage}")),
+    );
+    warn_if(
+        resources.values().any(ResourceUsage::needs_warning),
+        texts.join("; "),
+    )
 }
 
 fn check_escrow(
@@ -586,10 +604,12 @@ fn check_disk(directory: &Path, usage: Option<DiskUsage>) -> Result<Finding> {
         directory.display()
     );
     ensure!(free_bytes >= MIN_FREE_BYTES, description);
+    let usage = DiskUsage {
+        free_bytes,
+        days_until_full,
+    };
     warn_if(
-        free_bytes < WARNING_FREE_BYTES
-            || days_until_full.is_some_and(|days| days < WARNING_DAYS_UNTIL_FULL)
-            || median > WARNING_SYNC_DURATION,
+        usage.needs_warning() || median > WARNING_SYNC_DURATION,
         description,
     )
 }

@@ -83,6 +83,7 @@ pub async fn show_status(arguments: StatusArguments, output: Output) -> CommandR
     rows.extend(duplicate.clone().map(|text| ("identity", text)));
     rows.extend(describe_peers(&diagnostics));
     rows.extend(describe_recovery(&diagnostics.status));
+    rows.extend(list_resource_warnings(&diagnostics).map(|text| ("warning", text)));
     let lines: Vec<_> = rows
         .iter()
         .map(|(label, text)| format!("{label:<15}{text}"))
@@ -135,6 +136,21 @@ pub fn describe_duplicate(diagnostics: &Diagnostics) -> Option<String> {
             join_items(reporters)
         )
     })
+}
+
+fn list_resource_warnings(diagnostics: &Diagnostics) -> impl Iterator<Item = String> {
+    let resources = (diagnostics.resources.iter())
+        .filter(|(_, usage)| usage.needs_warning())
+        .map(|(name, usage)| format!("{name} {usage}"));
+    let disks = (diagnostics.disks.iter()).filter(|(_, usage)| usage.needs_warning());
+    resources.chain(disks.map(|(name, usage)| {
+        let forecast = (usage.days_until_full).map(|days| format!(", for {days:.1} days"));
+        let free_gigabytes = usage.free_bytes as f64 / 1e9;
+        format!(
+            "{name} disk has {free_gigabytes:.1} GB free{}",
+            forecast.unwrap_or_default()
+        )
+    }))
 }
 
 fn describe_age(unix_ms: u64) -> String {

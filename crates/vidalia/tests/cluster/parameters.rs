@@ -73,7 +73,12 @@ async fn import_into_quota_that_cancellation_has_freed() {
         "governance propose --config net/operator-0/config.toml site-limits --site 0 \
          --receipt-quota {RECEIPT_COUNT} --account-quota 100 --capacity-tonnes 90000"
     );
+    workspace.check_doctor(OPERATOR, "limits", "ok", "memory_bytes");
     workspace.check_command(&propose, 0);
+    let usage = format!("receipt_quota 100% used, {RECEIPT_COUNT} of {RECEIPT_COUNT} at site 0");
+    workspace.check_doctor(OPERATOR, "limits", "warning", &usage);
+    let status = workspace.check_command("status --config net/operator-0/config.toml", 0);
+    assert_eq!(status["resources"]["receipt_quota"]["used"], RECEIPT_COUNT);
     let book = "receipt_number,holder,commodity,grade,quantity,unit,issue_date\n\
                 A-17,42,corn,US No. 2,25401.2,kg,2024-10-14\n";
     std::fs::write(workspace.get_path("book.csv"), book).unwrap();
