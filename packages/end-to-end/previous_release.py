@@ -33,3 +33,9 @@ def run_release_javascript(packages: Path, source: str) -> str:
     """Runs `source`, whose `vidalia-client` is that of `packages`."""
     (packages / "web/test/program.ts").write_text(source)
     return run_command("node_modules/.bin/tsx", "web/test/program.ts", directory=packages)
+
+
+def build_release_page(packages: Path, registry_file: Path) -> Path:
+    options = ["--registry", registry_file, "--output", packages / "index.html"]
+    run_command("node_modules/.bin/tsx", "web/build/main.ts", *options, directory=packages)
+    return packages / "index.html"

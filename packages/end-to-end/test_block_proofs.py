@@ -9,7 +9,12 @@ import pytest
 
 from devnet import ACCOUNT_COUNT, Devnet
 from operator_proxy import forward_call, start_proxy
-from previous_release import extract_release_packages, run_release_javascript, run_release_python
+from previous_release import (
+    build_release_page,
+    extract_release_packages,
+    run_release_javascript,
+    run_release_python,
+)
 from programs import Application, CommandError, run_json_command, verify_in_browser
 from vidalia import (
     AccountKey,
@@ -156,6 +161,12 @@ def test_refuse_block_proof_in_deployed_verifiers(devnet: Devnet, tmp_path: Path
         }}
     """
     assert run_release_javascript(packages, javascript_source).split() == expected
+    if "VIDALIA_SKIP_BROWSER" not in os.environ:
+        page_file, path = build_release_page(packages, devnet.registry_file), tmp_path / "proof"
+        for text, has_holder in [(texts[0], True), (texts[2], False)]:
+            path.write_text(text)
+            shown = verify_in_browser(page_file, receipt=817, pledgee=BANK, file=path)
+            assert ("Holder" in shown) == has_holder, shown
 
 
 def test_save_block_proof_of_new_holder_in_examples(
