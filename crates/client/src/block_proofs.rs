@@ -18,8 +18,9 @@ use crate::{
     transport::{Call, Reply, parse_binary},
 };
 
-/// Number of HTTP calls of one `prove_block_pages` that are in flight together.
-const MAX_CONCURRENT_PAGES: usize = 8;
+/// Number of HTTP calls of one `prove_block_pages` that are in flight together. With a nonce, each
+/// mostly waits for a block.
+const MAX_CONCURRENT_PAGES: usize = 32;
 
 /// What the state of a block proof must include.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -155,7 +156,7 @@ impl Client {
         ids: &[ReceiptId],
         query: BlockQuery,
     ) -> Result<Vec<VerifiedBlockProof>, ReadError> {
-        let window = DownloadWindow::default();
+        let window = DownloadWindow::new(MAX_CONCURRENT_PAGES);
         let reads = (ids.chunks(MAX_PROOF_RECEIPTS))
             .map(|page| window.run_page(self.prove_block(page, query)));
         let reads = stream::iter(Vec::from_iter(reads));

@@ -15,18 +15,24 @@ const TARGET_PAGE_DURATION: Duration = Duration::from_secs(4);
 pub struct DownloadWindow {
     permits: Semaphore,
     page_count: Mutex<usize>,
+    max_page_count: usize,
 }
 
 impl Default for DownloadWindow {
     fn default() -> Self {
-        Self {
-            permits: Semaphore::new(1),
-            page_count: Mutex::new(1),
-        }
+        Self::new(MAX_WINDOW_PAGES)
     }
 }
 
 impl DownloadWindow {
+    pub fn new(max_page_count: usize) -> Self {
+        Self {
+            permits: Semaphore::new(1),
+            page_count: Mutex::new(1),
+            max_page_count,
+        }
+    }
+
     /// Runs `fetch` once the window has room.
     pub async fn run_page<T>(&self, fetch: impl Future<Output = T>) -> T {
         let permit = self.permits.acquire().await.expect("it is never closed");
@@ -34,7 +40,7 @@ impl DownloadWindow {
         let result = fetch.await;
         let is_fast = started_at.elapsed() < TARGET_PAGE_DURATION;
         let mut page_count = self.page_count.lock();
-        if is_fast && *page_count < MAX_WINDOW_PAGES {
+        if is_fast && *page_count < self.max_page_count {
             *page_count += 1;
             self.permits.add_permits(1);
         } else if !is_fast && *page_count > 1 {

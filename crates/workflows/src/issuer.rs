@@ -4,9 +4,10 @@
 //! or with an `After` operation that names the request which issues the serials in between. So
 //! whenever it applies, none of its numbers exists, whatever other runs or operators do.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use jiff::{Timestamp, civil::Date, tz::Offset};
+use tokio::time::{Instant, sleep};
 use vidalia_book::{Entry, Row, RowError, parse_terms};
 use vidalia_client::{BlockQuery, Client, ProofTarget, ReadError, SignedRequest};
 use vidalia_types::{
@@ -33,6 +34,10 @@ const REQUEST_BYTES: usize = 160;
 const FULL_REQUEST_BYTES: usize = MAX_REQUEST_BYTES - 8 * 1024;
 /// A chain ends at this size, so that it fits one HTTP body and thus keeps its order in one lane.
 const FULL_CHAIN_BYTES: usize = vidalia_types::api::MAX_BODY_BYTES - MAX_REQUEST_BYTES - 1024;
+/// Only one request gets each serial. While several clerks issue, a ticket that is younger than this
+/// yields for a share of the difference, so the oldest is sent first (`journal/active-commands.md`).
+const PRIORITY_AGE: Duration = Duration::from_millis(900);
+const YIELD_PERCENT: u32 = 30;
 /// The time zone in which each day starts first.
 const EARLIEST_OFFSET: Offset = Offset::constant(14);
 
@@ -47,6 +52,7 @@ pub struct Issuer<'c> {
     pub has_default_date: bool,
     /// Whether a plan asks the operators for the site's quota, which takes as long as a write.
     checks_quota: bool,
+    opened_at: Instant,
 }
 
 /// The rows that the site has not issued, and the reasons not to issue them.
@@ -78,6 +84,7 @@ impl<'c> Issuer<'c> {
             issued_count: 0,
             has_default_date: false,
             checks_quota: true,
+            opened_at: Instant::now(),
         }
     }
 
@@ -114,13 +121,35 @@ impl<'c> Issuer<'c> {
             ) => return Ok(None),
             result => result?,
         };
-        let mut numbers = IssuedNumbers::from_sole_number(receipt_number);
-        let is_new = (numbers.try_advance(context.client, site.leaf.id, &state)).await?
-            && numbers.find_receipt(receipt_number).is_none();
-        Ok(is_new.then(|| Self {
+        let numbers = IssuedNumbers::from_sole_number(receipt_number);
+        let mut issuer = Self {
             checks_quota: false,
             ..Self::new(context, site, numbers)
-        }))
+        };
+        let uncontended_serial = issuer.site.leaf.next_serial;
+        let is_new = issuer.try_wait_for_turn(state, uncontended_serial).await?
+            && issuer.find_receipt(receipt_number).is_none();
+        Ok(is_new.then_some(issuer))
+    }
+
+    /// Advances to `state`, and yields to older tickets if the site has issued `known_serial` there.
+    /// Returns false if a receipt may have the issuer's sole number.
+    async fn try_wait_for_turn(
+        &mut self,
+        mut state: StateSummary,
+        mut known_serial: u64,
+    ) -> Result<bool> {
+        let client = self.context.client;
+        while (self.numbers.try_advance(client, self.site.leaf.id, &state)).await? {
+            let delay = PRIORITY_AGE.saturating_sub(self.opened_at.elapsed()) * YIELD_PERCENT / 100;
+            if self.numbers.next_serial <= known_serial || delay.is_zero() {
+                return Ok(true);
+            }
+            known_serial = self.numbers.next_serial;
+            sleep(delay).await;
+            state = fetch_block_state(client, BlockQuery::MinHeight(state.height)).await?;
+        }
+        Ok(false)
     }
 
     pub fn find_receipt(&self, receipt_number: &str) -> Option<ReceiptId> {
@@ -374,7 +403,8 @@ impl<'c> Issuer<'c> {
             BlockQuery::After(rejection.block.record),
         );
         let state = fetch_block_state(client, query).await?;
-        (self.numbers.try_advance(client, self.site.leaf.id, &state)).await
+        self.try_wait_for_turn(state, self.numbers.next_serial)
+            .await
     }
 
     /// Issues `rows` in order, until the first request of a chain is rejected. Returns that
