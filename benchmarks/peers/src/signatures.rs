@@ -7,8 +7,8 @@ use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use rustix::time::{ClockId, clock_gettime};
 use solana_ed25519::ed_sigs as solana;
-use vidalia_crypto::{BatchBackend, SignatureBatch, derive_test_account_key};
-use vidalia_types::{AccountId, PublicKey, REQUEST_NAMESPACE, Signature};
+use vidalia_crypto::{BatchBackend, SignatureBatch, SigningKey};
+use vidalia_types::{PublicKey, REQUEST_NAMESPACE, Signature};
 
 use crate::report::{format_samples, print_header};
 
@@ -19,12 +19,8 @@ const SIGNATURE_COUNT: u32 = 4_096;
 pub struct Options {
     #[arg(long, default_value = "11")]
     repeat_count: NonZeroUsize,
-    /// Number of accounts that sign in turn.
-    #[arg(long, default_value_t = SIGNATURE_COUNT, value_parser = clap::value_parser!(u32).range(1..))]
-    key_count: u32,
 }
 
-#[derive(Clone)]
 struct Request {
     key: PublicKey,
     id: [u8; 32],
@@ -34,8 +30,12 @@ struct Request {
 
 type Verifier = fn(&[Request]) -> bool;
 
-const VERIFIERS: [(&str, Verifier); 6] = [
-    ("Vidalia, AVX2", |requests| {
+/// They get the same requests in this order, so the second finds the hints that the first has stored.
+const VERIFIERS: [(&str, Verifier); 7] = [
+    ("Vidalia, new keys", |requests| {
+        verify_with_backend(requests, BatchBackend::Avx2)
+    }),
+    ("Vidalia, known keys", |requests| {
         verify_with_backend(requests, BatchBackend::Avx2)
     }),
     ("commonware", |requests| {
@@ -95,23 +95,27 @@ fn read_cpu_time_us() -> f64 {
     time.tv_sec as f64 * 1e6 + time.tv_nsec as f64 / 1e3
 }
 
-pub fn compare_verifiers(options: &Options) -> Result<()> {
-    let mut rng = StdRng::seed_from_u64(0);
-    let requests = Vec::from_iter((0..SIGNATURE_COUNT).map(|index| {
-        let key = derive_test_account_key(AccountId(index % options.key_count));
-        let id: [u8; 32] = rng.random();
+fn sign_requests(rng: &mut StdRng, count: u32) -> Vec<Request> {
+    let sign_request = |_| {
+        let (key, id) = (SigningKey::generate(rng), rng.random::<[u8; 32]>());
         Request {
             key: key.get_public_key(),
             id,
             signed_bytes: [&[REQUEST_NAMESPACE.len() as u8], REQUEST_NAMESPACE, &id].concat(),
             signature: key.sign(REQUEST_NAMESPACE, &id),
         }
-    }));
-    let mut forged = requests[..BATCH_SIZES[0]].to_vec();
-    forged[0].signature = requests[1].signature;
+    };
+    (0..count).map(sign_request).collect()
+}
+
+pub fn compare_verifiers(options: &Options) -> Result<()> {
+    let mut rng = StdRng::seed_from_u64(0);
+    let mut forged = sign_requests(&mut rng, 16);
+    forged[0].signature = forged[1].signature;
     let mut times_us = VERIFIERS.map(|_| BATCH_SIZES.map(|_| Vec::new()));
     for _ in 0..options.repeat_count.get() {
         for (column, batch_size) in BATCH_SIZES.into_iter().enumerate() {
+            let requests = sign_requests(&mut rng, SIGNATURE_COUNT);
             for ((name, verify), row) in VERIFIERS.iter().zip(&mut times_us) {
                 ensure!(!verify(&forged), "{name} accepts an invalid signature");
                 let start_us = read_cpu_time_us();
