@@ -212,6 +212,20 @@ fn build_nonce_plan() -> Plan {
 }
 
 #[test]
+fn send_write_at_once_while_every_operator_refuses_nonces() {
+    let plans = [build_nonce_plan(), build_plan(Traffic::Write, 400)];
+    let report = run_exchanges(Pool::new(3, 64, 1), &plans, &|operator, now_ms, plan| {
+        let result = match plan.prefers_mirrors && now_ms < 1_000 {
+            true => CallResult::RetryAfter(1_000),
+            false => CallResult::Accepted,
+        };
+        answer_after(operator, 100, result)
+    });
+    assert_eq!(report.durations_ms[0], 100);
+    assert!(report.durations_ms[1] > 1_000, "{:?}", report.durations_ms);
+}
+
+#[test]
 fn send_first_nonce_to_three_operators_and_first_write_to_one() {
     let count_calls = |plan| {
         run_exchanges(Pool::new(10, 64, 1), &[plan], &answer_by_region)
@@ -695,7 +709,7 @@ fn record_mixed_scenario() -> Value {
     ];
     let plans = Vec::from_iter((0..150u64).map(|index| Plan {
         needs_agreement: index % 10 == 5,
-        prefers_mirrors: index % 5 == 2,
+        prefers_mirrors: matches!(index % 5, 2 | 3),
         period: (index % 5 == 2).then_some(index / 20),
         first_operator: (index % 4 == 3).then_some(index as usize % 7),
         ..build_plan(

@@ -54,6 +54,17 @@ pub struct Plan {
     pub prefers_mirrors: bool,
 }
 
+impl Plan {
+    /// Returns the kind of call whose refusals apply. A read with a nonce takes as long as a write, but
+    /// the budget of reads refuses it.
+    fn get_admission_traffic(&self) -> Traffic {
+        match self.traffic {
+            Traffic::Write if self.prefers_mirrors => Traffic::Read,
+            traffic => traffic,
+        }
+    }
+}
+
 /// How a call ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -183,8 +194,8 @@ impl Attempts {
     /// expire first, so they poll most often for the calls that operators admit.
     fn enqueue_write(&self, pool: &mut Pool) -> Option<usize> {
         let is_waiting = self.calls.is_empty() && self.unconfirmed.is_empty();
-        let sequence =
-            (self.queue_sequence).filter(|_| self.plan.traffic == Traffic::Write && is_waiting)?;
+        let sequence = (self.queue_sequence)
+            .filter(|_| self.plan.get_admission_traffic() == Traffic::Write && is_waiting)?;
         Some(pool.write_queue.insert_sequence(sequence) / WRITES_PER_BACKOFF_STEP)
     }
 
@@ -213,7 +224,7 @@ impl Attempts {
 
     fn is_available(&self, pool: &Pool, now_ms: u64, index: usize) -> bool {
         let entry = &pool.operators[index];
-        entry.admissions[self.plan.traffic as usize].is_open(now_ms)
+        entry.admissions[self.plan.get_admission_traffic() as usize].is_open(now_ms)
             && entry.open_count < pool.max_open_count
             && !self.unconfirmed.contains(&index)
             && self.calls.iter().all(|call| call.operator != index)
@@ -298,7 +309,8 @@ impl Attempts {
             is_replaced: false,
         });
         pool.operators[operator].open_count += 1;
-        pool.operators[operator].admissions[self.plan.traffic as usize].open_count += 1;
+        pool.operators[operator].admissions[self.plan.get_admission_traffic() as usize]
+            .open_count += 1;
         self.calls.last_mut()
     }
 
@@ -432,7 +444,8 @@ impl Attempts {
     ) {
         let mut call = self.calls.remove(self.find_call(operator));
         self.release_call(pool, now_ms, call);
-        let admission = &mut pool.operators[operator].admissions[self.plan.traffic as usize];
+        let admission =
+            &mut pool.operators[operator].admissions[self.plan.get_admission_traffic() as usize];
         match result {
             CallResult::Accepted | CallResult::Unconfirmed => {
                 admission.record_answer();
@@ -501,7 +514,8 @@ impl Attempts {
 
     fn release_call(&self, pool: &mut Pool, now_ms: u64, call: OpenCall) {
         pool.operators[call.operator].open_count -= 1;
-        pool.operators[call.operator].admissions[self.plan.traffic as usize].open_count -= 1;
+        pool.operators[call.operator].admissions[self.plan.get_admission_traffic() as usize]
+            .open_count -= 1;
         if call.is_budgeted {
             pool.budgets[self.plan.traffic as usize].finish_hedge(now_ms);
         }

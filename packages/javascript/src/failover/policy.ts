@@ -29,6 +29,11 @@ export interface Plan {
   readonly prefersMirrors?: boolean;
 }
 
+/** Returns the kind of call whose refusals apply. The budget of reads refuses a read with a nonce. */
+function getAdmissionTraffic({ traffic, prefersMirrors }: Plan): Traffic {
+  return traffic === "write" && prefersMirrors ? "read" : traffic;
+}
+
 /** A number is the `Retry-After` of a transient refusal, in milliseconds. */
 export type CallResult = "accepted" | "unconfirmed" | "pending" | "failed" | number;
 
@@ -113,7 +118,7 @@ export class Attempts {
   finishCall(nowMs: number, operator: number, result: CallResult): void {
     const call = this.#findCall(operator);
     this.#releaseCall(nowMs, call);
-    const admission = call.operator.admissions[this.plan.traffic];
+    const admission = call.operator.admissions[getAdmissionTraffic(this.plan)];
     if (result === "accepted" || result === "unconfirmed") {
       admission.recordAnswer();
       if (this.plan.traffic === "write") {
@@ -171,7 +176,7 @@ export class Attempts {
   /** Queues a write without a call or an answer, and returns its backoff exponent. */
   #enqueueWrite(): number | undefined {
     const isWaiting = this.#calls.length === 0 && this.#unconfirmed.size === 0;
-    if (this.plan.traffic !== "write" || !isWaiting) return undefined;
+    if (getAdmissionTraffic(this.plan) !== "write" || !isWaiting) return undefined;
     const earlierCount = this.pool.writeQueue.insertSequence(this.#queueSequence);
     return Math.floor(earlierCount / WRITES_PER_BACKOFF_STEP);
   }
@@ -197,7 +202,7 @@ export class Attempts {
 
   #isAvailable(nowMs: number, operator: Operator): boolean {
     return (
-      operator.admissions[this.plan.traffic].isOpen(nowMs) &&
+      operator.admissions[getAdmissionTraffic(this.plan)].isOpen(nowMs) &&
       operator.openCount < this.pool.maxOpenCount &&
       !this.#unconfirmed.has(operator) &&
       this.#calls.every((call) => call.operator !== operator)
@@ -259,7 +264,7 @@ export class Attempts {
     this.#tried.add(operator);
     this.pool.writeQueue.removeSequence(this.#queueSequence);
     operator.openCount++;
-    operator.admissions[plan.traffic].openCount++;
+    operator.admissions[getAdmissionTraffic(plan)].openCount++;
     return this.#calls.at(-1);
   }
 
@@ -345,7 +350,7 @@ export class Attempts {
   #releaseCall(nowMs: number, call: OpenCall): void {
     this.#calls = this.#calls.filter((other) => other !== call);
     call.operator.openCount--;
-    call.operator.admissions[this.plan.traffic].openCount--;
+    call.operator.admissions[getAdmissionTraffic(this.plan)].openCount--;
     if (call.isBudgeted) this.pool.getBudget(this.plan.traffic).finishHedge(nowMs);
   }
 }

@@ -37,6 +37,10 @@ class Plan:
     first_operator: int | None = None
     prefers_mirrors: bool = False
 
+    def get_admission_traffic(self) -> Traffic:
+        """Returns the kind of call whose refusals apply: that of reads for a read with a nonce."""
+        return "read" if self.traffic == "write" and self.prefers_mirrors else self.traffic
+
 
 @dataclass
 class _OpenCall:
@@ -108,7 +112,7 @@ class Attempts:
 
     def finish_call(self, now_ms: int, operator: int, result: CallResult) -> None:
         call = self._release_call(now_ms, operator)
-        admission = call.operator.admissions[self._plan.traffic]
+        admission = call.operator.admissions[self._plan.get_admission_traffic()]
         if result in ("accepted", "unconfirmed"):
             admission.record_answer()
             if self._plan.traffic == "write":
@@ -155,7 +159,7 @@ class Attempts:
 
     def _enqueue_write(self) -> int | None:
         """Queues a write without a call or an answer, and returns its backoff exponent."""
-        if self._plan.traffic != "write" or self._calls or self._unconfirmed:
+        if self._plan.get_admission_traffic() != "write" or self._calls or self._unconfirmed:
             return None
         earlier_count = self._pool.write_queue.insert_sequence(self._queue_sequence)
         return earlier_count // _WRITES_PER_BACKOFF_STEP
@@ -175,7 +179,7 @@ class Attempts:
 
     def _is_available(self, now_ms: int, operator: Operator) -> bool:
         return (
-            operator.admissions[self._plan.traffic].is_open(now_ms)
+            operator.admissions[self._plan.get_admission_traffic()].is_open(now_ms)
             and operator.open_count < self._pool.max_open_count
             and operator not in self._unconfirmed
             and operator.index not in self._calls
@@ -239,7 +243,7 @@ class Attempts:
         self._tried[operator] = self._tried.pop(operator, None)
         self._pool.write_queue.remove_sequence(self._queue_sequence)
         operator.open_count += 1
-        operator.admissions[plan.traffic].open_count += 1
+        operator.admissions[plan.get_admission_traffic()].open_count += 1
         return self._calls[operator.index]
 
     def _assess_late_call(self, now_ms: int, call: _OpenCall) -> float:
@@ -313,7 +317,7 @@ class Attempts:
     def _release_call(self, now_ms: int, operator: int) -> _OpenCall:
         call = self._calls.pop(operator)
         call.operator.open_count -= 1
-        call.operator.admissions[self._plan.traffic].open_count -= 1
+        call.operator.admissions[self._plan.get_admission_traffic()].open_count -= 1
         if call.is_budgeted:
             self._pool.budgets[self._plan.traffic].finish_hedge(now_ms)
         return call
