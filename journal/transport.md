@@ -113,3 +113,34 @@ Release 0.1.0 had two shared resources that one peer could fill.
 | One lookup at a time for each name, on its own thread, with the last addresses kept | Chosen. Threads are bounded by the peer count, and a DNS outage no longer prevents a reconnection. |
 
 **The bulk mailbox.** It held 16 messages of any size, and the bulk thread blocked on it. Six-byte messages within the rate limit therefore took every slot: with 1,000 of them ahead, another peer's message needed over 20 turns of the core. Each link now has its own limit of 8 MiB, and the thread never blocks. A lower message rate was rejected because 33 peers multiply any rate.
+
+## Copies and congestion control follow loss
+
+**Problem.** On 100 machines without loss, the leader received 33,600 TCP segments a second and the median operator
+17,600, both with those of the machines' tunnel. The tunnel took 0.55 to 0.9 cores, more than the core's thread. Two
+defenses against loss were always on.
+
+| Defense | Cost without loss | Now |
+|---|---|---|
+| A second copy of control messages | Twice the control packets of the leader and the combiners. An ordinary operator hardly gains, because the idle connection has heartbeats. | For 30 s after a loss or a new connection |
+| BBR | It paces a batch in pairs of packets. | After two losses in 10 s, and always on the bulk channel |
+
+A relay that delayed packets of 1,500 bytes by 25 ms each way showed the pacing, with ten batches a second on each connection:
+
+| Batch | Acknowledgments and reads for each | Delay beyond the path, p50 |
+|---|---|---|
+| 4,400 bytes (30,000 transfers/s) | 2 | 2.5 ms |
+| 11,000 bytes (75,000/s) | 3.8 | 10 ms |
+| Either, over loopback, where the pacing rate is high | 1 | 0.1 ms |
+
+A socket that had started with BBR stayed paced after a change to CUBIC, so a connection never changes back. The test
+machine's default was BBR and could not be changed, so **the unpaced case was not measured there**, and neither was the gain
+of omitting copies. `TCP_QUICKACK` changed nothing, and `SO_RCVLOWAT` caused more acknowledgments.
+
+The first loss costs little because a lane is a probe with 40 packets a second, and losses to four peers enable all copies.
+By calculation, copies are off only below a loss rate of about 0.003%. Real machines retransmitted 10 segments a second
+without loss, mostly probes to paused hosts, so a retransmission counts only if the peer reports no duplicate.
+
+**Thread priorities.** The core's thread waited for a core about 0.3 ms a turn. A shorter scheduler slice
+(`sched_setattr`, 0.3 and 1 ms) did not lower the wake-up delay of a test thread beside three busy ones, on a loaded machine,
+so it was not built. In a profile of 40 operators, TLS was under 1% and BLS about a fifth of the CPU time at 4,000 transfers a second.
