@@ -14,6 +14,9 @@ pub(crate) const TERMS_CHUNK_LEVEL: u32 = 11;
 /// Number of terms under each of `Manifest::terms_roots`.
 pub const TERMS_PER_CHUNK: u64 = 1 << TERMS_CHUNK_LEVEL;
 
+/// The terms tree keeps all levels above this many of the newest terms: more than one harvest.
+pub(crate) const RECENT_TERMS_COUNT: usize = 100_000_000;
+
 /// Returns the indexes in the group of `index`, in a tree of `terms_count` leaves.
 pub(crate) fn get_group_range(index: u64, terms_count: u64) -> Range<u64> {
     let start = index >> TERMS_GROUP_LEVEL << TERMS_GROUP_LEVEL;
@@ -39,6 +42,10 @@ pub(crate) fn open_terms_tree(
         hash_leaves(tail.iterate_leaves()),
     )
     .filter(|_| stored_count >= terms_count)
+    .map(|mut tree| {
+        tree.release_old_nodes(RECENT_TERMS_COUNT);
+        tree
+    })
     .ok_or(LedgerError::CorruptTerms {
         index: stored_count.min(terms_count.saturating_sub(1)),
     })

@@ -88,10 +88,12 @@ impl Levels {
         }
     }
 
-    /// Frees the nodes below `PAGE_LEVEL` above the whole chunks `leaves`.
-    pub(crate) fn release_lower_levels(&mut self, leaves: Range<usize>) {
-        for (nodes, level) in self.levels.iter_mut().zip(self.base_level..PAGE_LEVEL) {
-            nodes.release_memory(leaves.start >> level..leaves.end >> level);
+    /// Frees the nodes of `levels` above `leaves`, which are whole subtrees of the level after them.
+    pub(crate) fn release_nodes(&mut self, levels: Range<u32>, leaves: Range<usize>) {
+        for (nodes, level) in self.levels.iter_mut().zip(self.base_level..) {
+            if levels.contains(&level) {
+                nodes.release_memory(leaves.start >> level..leaves.end >> level);
+            }
         }
     }
 

@@ -6,11 +6,16 @@ use vidalia_types::{Hash, TreeHead};
 
 use crate::{Levels, compute_root, hash_groups, levels::copy_hashes};
 
+/// Number of levels above the base level that `release_old_nodes` frees.
+const RELEASED_LEVEL_COUNT: u32 = 4;
+
 /// Keeps the levels from `base_level` upward, and the leaf hashes of an incomplete last group.
 pub struct LogTree {
     levels: Levels,
     size: usize,
     tail: Vec<Hash>,
+    /// The leaves before this index lack the levels that `release_old_nodes` frees.
+    released_count: usize,
 }
 
 /// A past state of a [`LogTree`]. Only the last node of each level can have changed since.
@@ -36,7 +41,12 @@ impl LogTree {
         let is_consistent = groups.len() == size.div_ceil(group_length)
             && tail.len() == size % group_length
             && (tail.is_empty() || groups.last() == Some(&compute_root(tail.clone()).0));
-        is_consistent.then_some(Self { levels, size, tail })
+        is_consistent.then_some(Self {
+            levels,
+            size,
+            tail,
+            released_count: 0,
+        })
     }
 
     pub fn get_size(&self) -> usize {
@@ -67,6 +77,20 @@ impl LogTree {
         });
     }
 
+    /// Frees almost half of the memory of all but the last `kept_count` leaves. Their proofs then
+    /// take 26 more hashes.
+    pub fn release_old_nodes(&mut self, kept_count: usize) {
+        let levels = self.get_released_levels();
+        let count = self.size.saturating_sub(kept_count) >> levels.end << levels.end;
+        self.released_count = self.released_count.max(count);
+        self.levels.release_nodes(levels, 0..self.released_count);
+    }
+
+    fn get_released_levels(&self) -> Range<u32> {
+        let first = self.levels.get_base_level() + 1;
+        first..first + RELEASED_LEVEL_COUNT
+    }
+
     pub fn create_view(&self) -> LogView {
         LogView {
             size: self.size,
@@ -79,6 +103,19 @@ impl LogTree {
         let node_count = view.size.div_ceil(1 << level);
         let range = range.start.min(node_count)..range.end.min(node_count);
         let mut nodes = copy_hashes(&self.levels.get_nodes(level)[range.clone()]);
+        if self.get_released_levels().contains(&level) {
+            let base_level = self.levels.get_base_level();
+            let children = self
+                .levels
+                .get_nodes(base_level)
+                .chunks(1 << (level - base_level));
+            let released = children
+                .take(self.released_count >> level)
+                .skip(range.start);
+            for (node, children) in nodes.iter_mut().zip(released) {
+                *node = compute_root(copy_hashes(children));
+            }
+        }
         if let Some(last) = nodes.last_mut().filter(|_| range.end == node_count) {
             let depth = (level - self.levels.get_base_level()) as usize;
             *last = view.last_nodes[depth.min(view.last_nodes.len() - 1)];

@@ -334,6 +334,33 @@ fn match_reference_in_past_states_of_a_log_tree() {
 }
 
 #[test]
+fn prove_the_same_in_a_log_tree_that_has_released_old_nodes() {
+    let mut rng = ChaCha8Rng::seed_from_u64(0);
+    let leaves = Vec::from_iter((0..1_300_000).map(|_| Hash(rng.random())));
+    let create_tree = || LogTree::new(Levels::new(0, &[], 0), 0, Vec::new()).unwrap();
+    let (mut tree, mut expected, mut views) = (create_tree(), create_tree(), Vec::new());
+    for leaves in leaves.chunks(216_667) {
+        tree.append(leaves);
+        expected.append(leaves);
+        tree.release_old_nodes(0);
+        assert_eq!(tree.get_head(), expected.get_head());
+        views.push(tree.create_view());
+    }
+    for view in views {
+        let size = view.get_size();
+        for index in (0..100)
+            .map(|_| rng.random_range(0..size))
+            .chain(size - 40..size)
+        {
+            assert_eq!(
+                tree.prove_group(&view, index),
+                expected.prove_group(&view, index)
+            );
+        }
+    }
+}
+
+#[test]
 fn refuse_a_log_tree_whose_tail_differs() {
     let leaves = hash_values(&[Value(1), Value(2), Value(3)]);
     let open_tree = |tail: &[Hash]| {

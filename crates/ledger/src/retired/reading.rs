@@ -5,12 +5,13 @@ use std::ops::Range;
 use vidalia_merkle::{CHUNK_LENGTH, Subtree, compute_root, hash_records};
 use vidalia_storage::ignore_corruption;
 use vidalia_types::Hash;
-use zerocopy::FromBytes;
 
 use super::files;
 use crate::{
-    ChunkId, LedgerError, LedgerReader, LedgerResult, read_manifests, records::ReceiptRecord,
-    shared_state::SharedState, snapshot::Section,
+    ChunkId, LedgerError, LedgerReader, LedgerResult, read_manifests,
+    records::ReceiptRecord,
+    shared_state::SharedState,
+    snapshot::{Section, decode_receipts},
 };
 
 impl SharedState {
@@ -118,8 +119,8 @@ impl LedgerReader {
             .receipts
             .find_sparse_chunk(range.start))
         .cloned();
-        let records = <[ReceiptRecord]>::ref_from_bytes_with_elems(bytes, CHUNK_LENGTH);
-        let (Some(chunk), Ok(mut records)) = (chunk, records.map(<[_]>::to_vec)) else {
+        let records = decode_receipts(id, bytes).filter(|records| records.len() == CHUNK_LENGTH);
+        let Some((chunk, mut records)) = chunk.zip(records) else {
             return Ok(false);
         };
         for (index, record) in chunk.iterate_records(range.clone()) {

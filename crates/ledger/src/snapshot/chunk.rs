@@ -4,14 +4,17 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_governance::{Governance, LeavesError};
-use vidalia_merkle::{CHUNK_LEVEL, Record, compute_root, hash_leaves, hash_records};
+use vidalia_merkle::{CHUNK_LENGTH, CHUNK_LEVEL, Record, compute_root, hash_leaves, hash_records};
 use vidalia_types::{Genesis, Hash, decode};
 use zerocopy::FromBytes;
 
 use crate::{
     LedgerError, LedgerResult,
+    packing::{pack_records, unpack_records},
     records::{AccountRecord, ReceiptRecord, ResultRecord},
 };
+
+const PACKED_RECEIPT_BYTES: u64 = 9;
 
 /// The kind of the items in a chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -52,8 +55,16 @@ pub struct ChunkId {
 }
 
 impl ChunkId {
-    /// Returns the length of the chunk if its items had the size of a receipt.
+    /// Returns about the encoded length of the chunk.
     pub fn estimate_bytes(&self) -> u64 {
+        match self.section == Section::Receipts {
+            true => u64::from(self.item_count) * PACKED_RECEIPT_BYTES,
+            false => self.estimate_memory_bytes(),
+        }
+    }
+
+    /// Returns the length of the chunk if its items had the size of a receipt in memory.
+    pub(crate) fn estimate_memory_bytes(&self) -> u64 {
         u64::from(self.item_count) * size_of::<ReceiptRecord>() as u64
     }
 
@@ -98,6 +109,19 @@ pub(crate) fn decode_hashes(bytes: &[u8]) -> Option<Vec<Hash>> {
     Some(hashes.iter().copied().map(Hash).collect())
 }
 
+pub(crate) fn encode_receipts(records: &[ReceiptRecord]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    pack_records(records, &mut bytes);
+    bytes
+}
+
+/// Decodes chunk `id` of the `Receipts` section, which has only one valid encoding.
+pub(crate) fn decode_receipts(id: &ChunkId, bytes: &[u8]) -> Option<Vec<ReceiptRecord>> {
+    unpack_records(&mut &bytes[..], CHUNK_LENGTH).filter(|records| {
+        records.len() == id.item_count as usize && encode_receipts(records) == bytes
+    })
+}
+
 fn hash_chunk_records<R: Record>(id: &ChunkId, bytes: &[u8]) -> Option<Vec<Hash>> {
     let records = <[R]>::ref_from_bytes_with_elems(bytes, id.item_count as usize).ok()?;
     Some(hash_records(id.get_range().start, records))
@@ -114,7 +138,9 @@ pub fn verify_chunk(id: &ChunkId, bytes: &[u8]) -> bool {
         }
         Section::Accounts => hash_chunk_records::<AccountRecord>(id, bytes),
         Section::TermsHashes => decode_hashes(bytes),
-        Section::Receipts => hash_chunk_records::<ReceiptRecord>(id, bytes),
+        Section::Receipts => {
+            decode_receipts(id, bytes).map(|records| hash_records(id.get_range().start, &records))
+        }
         Section::Results => hash_chunk_records::<ResultRecord>(id, bytes),
     };
     nodes.is_some_and(|nodes| {

@@ -5,15 +5,18 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_governance::Governance;
+use vidalia_merkle::{compute_root, hash_records};
 use vidalia_storage::{
     CHECKSUM_BYTES, File, FileFormat, FileSystem, HEADER_BYTES, StorageError, StorageResult,
     append_checksum, strip_checksum,
 };
 use vidalia_types::{Genesis, decode, encode};
-use zerocopy::{FromZeros, IntoBytes};
+use zerocopy::FromZeros;
 
 use super::{
-    ChunkId, Manifest, Section, decode_governance,
+    ChunkId, Manifest, Section,
+    chunk::encode_receipts,
+    decode_governance,
     indexed::{ChunkIndex, INDEXED_FORMAT, Trailer},
     payload::{Payload, PayloadHeader},
     pieces::{Encoding, Piece, PrunedChunk, read_receipts},
@@ -23,18 +26,10 @@ use crate::{LedgerError, LedgerResult, records::ReceiptRecord, retired::restore_
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"VDLASNAP",
-    version: 1,
-};
-/// The format of a snapshot whose manifest has `counts`.
-const COUNTS_FORMAT: FileFormat = FileFormat {
-    version: 2,
-    ..FORMAT
-};
-/// The format of a snapshot whose manifest has `system_table`.
-const SYSTEM_TABLE_FORMAT: FileFormat = FileFormat {
     version: 3,
-    ..FORMAT
 };
+/// The versions of earlier releases, whose receipts are not packed.
+const PLAIN_VERSIONS: [u32; 2] = [1, 2];
 /// Encoded lengths of a `ChunkId` and a `PayloadHeader`.
 const CHUNK_ID_BYTES: usize = 45;
 const PAYLOAD_HEADER_BYTES: usize = 8;
@@ -68,11 +63,19 @@ fn read_frame<K: BorshDeserialize>(
         .filter(|(_, payload)| payload.get_end_offset() <= file_length))
 }
 
+fn has_plain_receipts(file: &dyn File) -> StorageResult<bool> {
+    let header = file.read_bytes(0, HEADER_BYTES)?;
+    let has_version = |version| FileFormat { version, ..FORMAT }.encode_header() == header;
+    if PLAIN_VERSIONS.into_iter().any(has_version) {
+        return Ok(true);
+    }
+    FORMAT
+        .check_header(file.get_name(), &header)
+        .map(|()| false)
+}
+
 fn find_manifest(file: &dyn File) -> StorageResult<Payload> {
-    let (name, header) = (file.get_name(), file.read_bytes(0, HEADER_BYTES)?);
-    (FORMAT.check_header(name, &header))
-        .or_else(|_| COUNTS_FORMAT.check_header(name, &header))
-        .or_else(|_| SYSTEM_TABLE_FORMAT.check_header(name, &header))?;
+    has_plain_receipts(file)?;
     let frame = read_frame::<()>(file, file.get_length()?, HEADER_BYTES as u64, 0)?;
     (frame.map(|((), payload)| payload))
         .ok_or_else(|| StorageError::from_corruption(file.get_name(), "invalid manifest frame"))
@@ -92,8 +95,11 @@ pub(super) fn read_manifest(file: &dyn File) -> StorageResult<Manifest> {
     }
 }
 
-fn list_plain_piece(payload: Payload) -> Vec<Piece> {
-    let encoding = Encoding::Plain;
+fn list_frame_piece(id: &ChunkId, payload: Payload, has_plain_receipts: bool) -> Vec<Piece> {
+    let encoding = match id.section == Section::Receipts && !has_plain_receipts {
+        true => Encoding::Packed,
+        false => Encoding::Plain,
+    };
     vec![Piece { encoding, payload }]
 }
 
@@ -121,10 +127,10 @@ impl SnapshotFile {
             });
         }
         let mut end_offset = find_manifest(&*file)?.get_end_offset();
-        let mut chunks = ChunkIndex::new();
+        let (mut chunks, is_plain) = (ChunkIndex::new(), has_plain_receipts(&*file)?);
         while let Some((id, payload)) = read_frame(&*file, file_length, end_offset, CHUNK_ID_BYTES)?
         {
-            chunks.insert(id, list_plain_piece(payload));
+            chunks.insert(id, list_frame_piece(&id, payload, is_plain));
             end_offset = payload.get_end_offset();
         }
         Ok(Self {
@@ -146,9 +152,7 @@ impl SnapshotFile {
 
     /// Starts the snapshot of `manifest` in the empty `file`.
     pub(super) fn create(file: Arc<dyn File>, manifest: &Manifest) -> StorageResult<Self> {
-        let format = manifest.counts.map_or(FORMAT, |_| COUNTS_FORMAT);
-        let format = (manifest.get_system_head()).map_or(format, |_| SYSTEM_TABLE_FORMAT);
-        file.append(&format.encode_header())?;
+        file.append(&FORMAT.encode_header())?;
         let mut snapshot = Self::new(file, HEADER_BYTES as u64);
         snapshot.append_frame(&(), &encode(manifest))?;
         Ok(snapshot)
@@ -200,7 +204,7 @@ impl SnapshotFile {
 
     pub(super) fn append_chunk(&mut self, id: &ChunkId, bytes: &[u8]) -> StorageResult<()> {
         let payload = self.append_frame(id, bytes)?;
-        self.set_pieces(*id, list_plain_piece(payload));
+        self.set_pieces(*id, list_frame_piece(id, payload, false));
         Ok(())
     }
 
@@ -250,21 +254,19 @@ impl SnapshotFile {
     /// Returns chunk `id`, with retired receipts from the directory `data`. A missing chunk is a
     /// `Corrupt` error.
     pub(super) fn read_chunk(&self, data: &dyn FileSystem, id: &ChunkId) -> StorageResult<Vec<u8>> {
-        if self.is_plain(id)? {
-            return self.read_plain_chunk(id);
+        let is_stored_whole =
+            matches!(&self.find_pieces(id)?[..], [piece] if piece.encoding == Encoding::Packed);
+        if id.section != Section::Receipts || is_stored_whole {
+            return self.read_first_piece(id);
         }
         let mut records = vec![ReceiptRecord::new_zeroed(); id.item_count as usize];
         if let Some((chunk, _)) = self.read_receipts(id, &mut records)? {
             records = restore_chunk(data, id.index as usize, &chunk)?;
         }
-        Ok(records.as_bytes().to_vec())
+        Ok(encode_receipts(&records))
     }
 
-    pub(super) fn is_plain(&self, id: &ChunkId) -> StorageResult<bool> {
-        Ok(self.find_pieces(id)?[0].encoding == Encoding::Plain)
-    }
-
-    fn read_plain_chunk(&self, id: &ChunkId) -> StorageResult<Vec<u8>> {
+    fn read_first_piece(&self, id: &ChunkId) -> StorageResult<Vec<u8>> {
         self.find_pieces(id)?[0].payload.read_bytes(&*self.file)
     }
 
@@ -280,13 +282,13 @@ impl SnapshotFile {
 
     /// Returns whether this file's part of chunk `id` matches its hash.
     pub(super) fn verify_chunk(&self, id: &ChunkId) -> StorageResult<bool> {
-        if self.is_plain(id)? {
-            return Ok(verify_chunk(id, &self.read_plain_chunk(id)?));
+        if id.section != Section::Receipts {
+            return Ok(verify_chunk(id, &self.read_first_piece(id)?));
         }
         let mut records = vec![ReceiptRecord::new_zeroed(); id.item_count as usize];
         Ok(match self.read_receipts(id, &mut records)? {
             Some((chunk, _)) => chunk.compute_root(id.index as usize) == id.hash,
-            None => verify_chunk(id, records.as_bytes()),
+            None => compute_root(hash_records(id.get_range().start, &records)) == id.hash,
         })
     }
 
@@ -308,7 +310,7 @@ impl SnapshotFile {
     ) -> LedgerResult<Vec<T>> {
         let mut items = Vec::new();
         for id in manifest.list_section(section) {
-            let chunk_items = decode_items(&self.read_plain_chunk(&id)?);
+            let chunk_items = decode_items(&self.read_first_piece(&id)?);
             items.extend(chunk_items.ok_or(LedgerError::InvalidSnapshot { part: "a chunk" })?);
         }
         Ok(items)
@@ -321,7 +323,7 @@ impl SnapshotFile {
     ) -> LedgerResult<Governance> {
         let ids = manifest.list_section(Section::Governance);
         let chunks: StorageResult<Vec<_>> =
-            ids.iter().map(|id| self.read_plain_chunk(id)).collect();
+            ids.iter().map(|id| self.read_first_piece(id)).collect();
         decode_governance(genesis, &chunks?)
     }
 }

@@ -11,7 +11,7 @@ use zerocopy::{FromZeros, IntoBytes};
 
 use super::{
     Manifest, SNAPSHOT_SUFFIX, Section,
-    chunk::{decode_hashes, decode_values},
+    chunk::{decode_hashes, decode_receipts, decode_values},
     directory::{discard_snapshot, format_name, list_numbers},
     file::{SnapshotFile, read_manifest},
     manifest::get_results_chunk,
@@ -21,7 +21,7 @@ use crate::{
     Ledger, LedgerContext, LedgerError, LedgerResult,
     error::check_snapshot_part,
     ledger::Origin,
-    records::{AccountRecord, ReceiptRecord, ResultRecord},
+    records::{AccountRecord, ResultRecord},
     retired::{LoadedChunk, Receipts, load_receipts, place_chunk},
     state::{GovernanceTree, StateParts, SystemState},
     system_table::SystemTable,
@@ -197,6 +197,7 @@ impl<'a> Loader<'a> {
             .file
             .read_section(manifest, Section::TermsHashes, decode_hashes)?;
         let terms_levels = Levels::new(TERMS_GROUP_LEVEL, &groups, receipt_capacity);
+        drop(groups);
         check_snapshot_part(
             "the terms tree",
             terms_levels.get_root() == summary.terms.root,
@@ -234,7 +235,7 @@ impl<'a> Loader<'a> {
         )
     }
 
-    /// Prunes the plain chunks, which state sync or an earlier release has stored, as it reads them.
+    /// Prunes the chunks that state sync or an earlier release has stored, as it reads them.
     fn load_receipts(&self, capacity: usize) -> LedgerResult<Receipts> {
         let (data, chunks) = (
             &*self.context.data,
@@ -246,9 +247,9 @@ impl<'a> Loader<'a> {
             if (index + 1).is_multiple_of(EVICTION_INTERVAL_CHUNKS) {
                 self.file.evict_cached_pages();
             }
-            if self.file.is_plain(id)? {
-                let mut records = vec![ReceiptRecord::new_zeroed(); destination.len()];
-                self.file.read_receipts(id, &mut records)?;
+            if self.file.trailer.is_none() {
+                let records = decode_receipts(id, &self.file.read_chunk(data, id)?);
+                let records = records.ok_or(LedgerError::InvalidSnapshot { part: "a chunk" })?;
                 return place_chunk(data, (index, Some(id.hash)), records, destination);
             }
             Ok(match self.file.read_receipts(id, destination)? {

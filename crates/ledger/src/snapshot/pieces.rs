@@ -17,7 +17,7 @@ pub(super) type PrunedChunk = (Box<SparseChunk<ReceiptRecord>>, ChunkSummary);
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) enum Encoding {
-    /// The bytes that peers exchange.
+    /// The bytes that peers exchange, or receipts as they are in memory.
     Plain,
     /// Receipts from the start of the chunk.
     Packed,

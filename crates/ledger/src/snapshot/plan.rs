@@ -56,7 +56,7 @@ impl ChunkTask {
     /// Returns about the length of the chunk in memory.
     fn estimate_bytes(&self) -> u64 {
         let sparse_bytes = |count| EMPTY_CHUNK_BYTES + BYTES_PER_HELD_RECEIPT * u64::from(count);
-        (self.held_count.map_or(u64::MAX, sparse_bytes)).min(self.id.estimate_bytes())
+        (self.held_count.map_or(u64::MAX, sparse_bytes)).min(self.id.estimate_memory_bytes())
     }
 
     /// Returns whether `pieces` have exactly the records that memory has.
@@ -70,7 +70,7 @@ impl ChunkTask {
     /// Returns about how many bytes of memory the task processes.
     pub(super) fn estimate_work(&self) -> u64 {
         if self.should_prune || self.should_verify {
-            self.id.estimate_bytes()
+            self.id.estimate_memory_bytes()
         } else if self.pieces.is_empty() {
             self.estimate_bytes()
         } else {

@@ -9,6 +9,7 @@ use zerocopy::IntoBytes;
 
 use super::{
     ChunkId, Manifest, SNAPSHOT_SUFFIX, Section,
+    chunk::encode_receipts,
     directory::{PARTIAL_SUFFIX, format_name, list_numbers, publish_snapshot, remove_files},
     file::SnapshotFile,
     indexed::INDEXED_FORMAT,
@@ -17,10 +18,9 @@ use super::{
 };
 use crate::{
     LedgerResult,
-    packing::pack_records,
     retired::Pruner,
     shared_state::SharedState,
-    terms::{TERMS_CHUNK_LEVEL, TERMS_GROUP_LEVEL},
+    terms::{RECENT_TERMS_COUNT, TERMS_CHUNK_LEVEL, TERMS_GROUP_LEVEL},
     views::SnapshotView,
 };
 
@@ -149,6 +149,7 @@ impl SnapshotWriter {
         if self.steps.is_empty() {
             let terms_roots = self.base.as_ref().and_then(|base| base.terms_roots);
             self.shared.tables.write().receipts.release_sparse_memory();
+            (self.shared.tables.write().terms).release_old_nodes(RECENT_TERMS_COUNT);
             file.append_trailer(self.manifest.clone(), terms_roots)?;
         }
         if self.steps.is_empty() || file.get_unsynced_bytes() >= SYNC_BYTES {
@@ -298,9 +299,7 @@ fn encode_chunk(
             }
             let records = tables.receipts.copy_records(&state.receipts, range);
             drop(tables);
-            let mut bytes = Vec::new();
-            pack_records(&records, &mut bytes);
-            return (Encoding::Packed, bytes);
+            return (Encoding::Packed, encode_receipts(&records));
         }
         Section::Results => {
             let blocks = &view.recent.blocks;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vidalia_governance::Change;
-use vidalia_ledger::{ChunkSource, LedgerError, SnapshotAssembler, read_manifests};
-use vidalia_storage::FileSystem;
+use vidalia_ledger::{ChunkSource, LedgerError, Section, SnapshotAssembler, read_manifests};
+use vidalia_storage::{FileFormat, FileSystem, append_checksum};
 use vidalia_types::*;
 
 use crate::{blocks::build_test_genesis, harness::*};
@@ -284,7 +284,7 @@ fn refuse_and_repair_a_stale_torn_or_corrupt_page() {
             );
         }
         let old_id = read_manifests(&stale_disk.get_context()).unwrap()[0]
-            .list_section(vidalia_ledger::Section::Receipts)[0];
+            .list_section(Section::Receipts)[0];
         let old_chunk = ChunkSource::open(&stale_disk.get_context())
             .unwrap()
             .read_chunk(&old_id);
@@ -364,5 +364,91 @@ fn read_every_receipt_after_a_power_loss_at_any_operation_of_the_first_load() {
         if is_loaded {
             break;
         }
+    }
+}
+
+/// Appends a frame of the snapshot versions 1 to 3.
+fn append_frame(bytes: &mut Vec<u8>, key: &impl borsh::BorshSerialize, payload: &[u8]) {
+    let start = bytes.len();
+    bytes.extend(encode(&(
+        key,
+        payload.len() as u32,
+        crc32fast::hash(payload),
+    )));
+    append_checksum(bytes, start);
+    bytes.extend(payload);
+}
+
+#[test]
+fn prune_a_snapshot_of_an_earlier_release_and_replace_it() {
+    let mut source = create_pruned_operator();
+    source.execute_block(&[]);
+    let checkpoint = source.write_snapshot();
+    let manifest = read_manifests(&source.disk.get_context())
+        .unwrap()
+        .remove(0);
+    let chunks = ChunkSource::open(&source.disk.get_context()).unwrap();
+    let mut bytes = FileFormat {
+        magic: *b"VDLASNAP",
+        version: 2,
+    }
+    .encode_header();
+    append_frame(&mut bytes, &(), &encode(&manifest));
+    for id in manifest.list_chunks() {
+        let ids = (id.index * CHUNK_LENGTH..).take(id.item_count as usize);
+        let payload = match id.section == Section::Receipts {
+            true => ids
+                .flat_map(|id| encode(&source.get_receipt(id)).split_off(8))
+                .collect(),
+            false => chunks.read_chunk(&id).unwrap().unwrap(),
+        };
+        append_frame(&mut bytes, &id, &payload);
+    }
+    let disk = Disk {
+        data: Arc::default(),
+        ..source.disk.copy_files()
+    };
+    let file = disk
+        .data
+        .create_file("snapshot-00000000000000000001.complete");
+    file.unwrap().append(&bytes).unwrap();
+    let served = ChunkSource::open(&disk.get_context()).unwrap();
+    for id in manifest.list_chunks() {
+        assert_eq!(
+            served.read_chunk(&id).unwrap(),
+            chunks.read_chunk(&id).unwrap()
+        );
+    }
+    let mut harness = Harness::load(disk, source.now_ms, source.nonce);
+    assert_eq!(
+        harness.prove_receipt(&checkpoint, 7),
+        source.prove_receipt(&checkpoint, 7)
+    );
+    for _ in 0..2 {
+        harness.execute_block(&[]);
+        harness.write_snapshot();
+    }
+    assert!(harness.disk.data.get_used_bytes() < bytes.len() as u64);
+    assert_eq!(
+        harness.restart().reader.count_pruned_receipts(),
+        source.reader.count_pruned_receipts()
+    );
+}
+
+#[test]
+fn apply_the_log_to_pruned_chunks() {
+    let mut harness = create_pruned_operator();
+    cancel_old_receipts(&mut harness);
+    harness.expect_outcome(0, build_transfer(30_000, 0, 0), Outcome::Committed);
+    let mut restarted = harness.restart_at_checkpoint();
+    for _ in 0..2 {
+        let [checkpoint, _] = [&mut restarted, &mut harness].map(|harness| {
+            harness.execute_block(&[]);
+            harness.write_snapshot()
+        });
+        assert_eq!(
+            restarted.restart().prove_receipt(&checkpoint, 100),
+            harness.prove_receipt(&checkpoint, 100)
+        );
     }
 }

@@ -48,7 +48,7 @@ impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
             let end = start + run.len() * CHUNK_LENGTH;
             if run[0].is_some() {
                 self.records.release_memory(start..end);
-                self.levels.release_lower_levels(start..end);
+                self.levels.release_nodes(0..PAGE_LEVEL, start..end);
             }
             start = end;
         }
@@ -98,7 +98,7 @@ impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
         if self.sparse_chunks[chunk_index].replace(chunk).is_none() {
             self.sparse_count += 1;
             self.records.release_memory(range.clone());
-            self.levels.release_lower_levels(range);
+            self.levels.release_nodes(0..PAGE_LEVEL, range);
         }
     }
 

@@ -234,13 +234,18 @@ fn fail_on_full_disk_and_resume() {
     let (source, disk) = (Source::create_with_snapshot(), Disk::create_empty());
     let mut network = Network::new(&source, &[], 0);
     let mut client = network.start_client(&disk, None, 0);
-    disk.files.set_capacity(Some(8_000_000));
-    let error = std::iter::repeat_with(|| network.run_tick(&mut client)).find_map(Result::err);
+    // The disk fills in the last third of the snapshot.
+    let complete = Disk::create_empty();
+    let total = Network::new(&source, &[], 0).rebuild_disk(&source, &complete);
+    let snapshot_bytes = total.fetched_bytes - total.fetched_terms_bytes;
+    disk.files
+        .set_capacity(Some(complete.files.get_used_bytes() - snapshot_bytes / 3));
+    let error = (0..100_000).find_map(|_| network.run_tick(&mut client).err());
     assert!(error.unwrap().to_string().contains("no storage space"));
     disk.files.set_capacity(None);
     let progress = network.rebuild_disk(&source, &disk);
     assert_eq!(progress.fetched_terms_bytes, 0);
-    assert!(progress.fetched_bytes < RECEIPT_COUNT * 32);
+    assert!(progress.fetched_bytes < snapshot_bytes * 3 / 4);
 }
 
 #[test]
