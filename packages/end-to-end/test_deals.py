@@ -263,6 +263,10 @@ def test_read_deals_in_deployed_command_line(season: Season, tmp_path: Path) -> 
             "request", registry, "--id", leg_id, "--expires-at-ms=253370764800000"
         )
         assert lookup["outcome"] == ("committed" if has_committed else "unknown")
+        if has_committed:
+            path = tmp_path / leg_id
+            assert run_release("request", registry, "--id", leg_id, "--output", path)[0] == 0
+            assert run_release("verify", path, "--group-key", key, "--request", leg_id)[0] == 0
     assert run_release("changes", registry, "--limit=1000")[0] == 0
     status, binding = run_release(
         "bind-key", registry, "--key", season.directory / "new.key", "--account", SPONSORED

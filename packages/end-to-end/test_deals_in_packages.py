@@ -1,12 +1,13 @@
 """Deals that the command line drafts, and that the installed packages sign, submit and verify."""
 
 import json
+import os
 from pathlib import Path
 
 import pytest
 
 from devnet import Devnet
-from programs import Application, run_json_command
+from programs import Application, run_json_command, verify_in_browser
 
 JAVASCRIPT_SOURCE = """
 import { readFileSync } from "node:fs";
@@ -131,3 +132,14 @@ def test_lock_confirm_and_prove_a_deal(
     ]
     path.write_text(json.dumps(actual["file"]))
     assert run_json_command(devnet.binary, "deal", "show", path, *options)["status"] == "committed"
+
+
+@pytest.mark.skipif("VIDALIA_SKIP_BROWSER" in os.environ, reason="needs Chromium")
+def test_show_a_lock_on_the_page(devnet: Devnet, page_file: Path, tmp_path: Path) -> None:
+    path = tmp_path / "deal.json"
+    draft = ["--registry", devnet.registry_file, "--output", path, "--lock=58", "--confirmer=59"]
+    run_json_command(devnet.binary, "deal", "draft", *draft, "58: transfer 958 59", "--json")
+    devnet.run_as_account(58, "deal", "sign", path)
+    shown = verify_in_browser(page_file, receipt=958, pledgee=58)
+    assert (shown["tone"], shown["Pledgee"]) == ("warning", "The ledger (lock)")
+    assert shown["verdict"].startswith("Locked by its holder for a deal")

@@ -106,5 +106,7 @@ mod tests {
             [None, Some(159_999), Some(200_001)].map(is_expired),
             [false; 3]
         );
+        // A leg may have committed in any pruned block.
+        assert!(!is_expired(Some(vidalia_types::INNER_EXPIRY_MS)));
     }
 }

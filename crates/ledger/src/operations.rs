@@ -161,10 +161,7 @@ impl Tables {
     }
 
     fn issue_receipt(&mut self, signer: AccountId, issuance: &Issuance) -> Result<(), Outcome> {
-        let site = self.sites.get_site(issuance.site)?;
-        require(site.warehouse == signer, Outcome::NotWarehouse)?;
-        require(site.limits.is_active, Outcome::SiteInactive)?;
-        require(issuance.serial == site.next_serial, Outcome::WrongSerial)?;
+        (self.sites.get_site(issuance.site)?).check_issuer(signer, issuance.serial)?;
         require(
             issuance.terms.0.len() <= MAX_TERMS_BYTES,
             Outcome::InvalidOperation,

@@ -4,7 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, AccountId, Checkpoint, CommodityId, Hash, SiteId, SiteLimits, StateSummary, Unit,
+    Account, AccountId, Checkpoint, CommodityId, Hash, Outcome, SiteId, SiteLimits, StateSummary,
+    Unit,
 };
 
 /// The sum of a site's active receipts with one commodity and one unit.
@@ -36,6 +37,18 @@ pub struct Site {
     pub account_count: u32,
     /// Sorted by commodity and unit; no quantity is 0.
     pub totals: Vec<OutstandingTotal>,
+}
+
+impl Site {
+    /// Checks that `signer` may issue the receipt with `serial` next.
+    pub fn check_issuer(&self, signer: AccountId, serial: u64) -> Result<(), Outcome> {
+        match self {
+            _ if self.warehouse != signer => Err(Outcome::NotWarehouse),
+            _ if !self.limits.is_active => Err(Outcome::SiteInactive),
+            _ if self.next_serial != serial => Err(Outcome::WrongSerial),
+            _ => Ok(()),
+        }
+    }
 }
 
 /// A self-contained proof of one leaf of the state. `path` lists siblings from the leaf upward.

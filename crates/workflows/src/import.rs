@@ -4,11 +4,12 @@ use jiff::tz::Offset;
 use serde::Serialize;
 use vidalia_book::{Book, Entry, ExpectedTotal, FileFormat, Row, Totals, UnitWeight};
 use vidalia_client::ProofTarget;
-use vidalia_types::ReceiptId;
+use vidalia_types::{Operation, ReceiptId};
 
 use crate::{
     Context, ProblemReport, WorkflowError,
     issuer::{Issuer, Plan},
+    problems::Problems,
 };
 
 /// The result of an import. `docs/clerk.md` describes its JSON form.
@@ -145,15 +146,52 @@ async fn issue_with(
         return Err(WorkflowError::CancelledNumber(receipt_number));
     }
     let problems = issuer.issue_rows(&rows, plan).await?;
-    if !problems.is_empty() {
-        let row_messages = (problems.rows.iter())
-            .map(|error| format!("{} {:?}: {}", error.column, error.value, error.message));
-        return Err(WorkflowError::RefusedEntry(
-            row_messages.chain(problems.file).collect(),
-        ));
-    }
+    check_problems(problems)?;
     Ok(IssueReport {
         receipt: (issuer.find_receipt(&receipt_number)).expect("a plan without problems is issued"),
         issued_count: issuer.issued_count,
     })
+}
+
+fn check_problems(problems: Problems) -> Result<(), WorkflowError> {
+    if problems.is_empty() {
+        return Ok(());
+    }
+    let row_messages = (problems.rows.iter())
+        .map(|error| format!("{} {:?}: {}", error.column, error.value, error.message));
+    Err(WorkflowError::RefusedEntry(
+        row_messages.chain(problems.file).collect(),
+    ))
+}
+
+/// Returns the operation that `issue_entry` would sign now. Its serial makes it fail after any other
+/// issue of the site, so it never repeats a number.
+pub async fn plan_issue(
+    context: Context<'_>,
+    mut entry: Entry,
+    has_default_date: bool,
+) -> Result<Operation, WorkflowError> {
+    let mut issuer = Issuer::open_for_number(context, &entry.receipt_number).await?;
+    issuer.has_default_date = has_default_date;
+    if has_default_date {
+        entry.issue_date = issuer.get_current_date(Offset::UTC)?;
+    }
+    let rows = [Row {
+        line: 0,
+        value: entry,
+    }];
+    let Plan {
+        existing_rows,
+        mut problems,
+        ..
+    } = issuer.plan_rows(&rows).await?;
+    (problems.file).extend(
+        existing_rows
+            .iter()
+            .map(|(_, id)| format!("receipt {id} was issued with this number")),
+    );
+    check_problems(problems)?;
+    Ok(Operation::Issue(
+        issuer.build_next_issuance(&rows[0].value)?.into(),
+    ))
 }

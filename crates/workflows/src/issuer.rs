@@ -231,6 +231,11 @@ impl<'c> Issuer<'c> {
             .collect())
     }
 
+    /// Returns the issuance of `entry` as the site's next receipt.
+    pub fn build_next_issuance(&self, entry: &Entry) -> Result<Issuance> {
+        self.build_issuance(entry, self.numbers.next_serial)
+    }
+
     fn build_issuance(&self, entry: &Entry, serial: u64) -> Result<Issuance> {
         Ok(entry.build_issuance(self.site.leaf.id, serial)?)
     }

@@ -1,6 +1,7 @@
 /** What the page says about the content of a proof, or about a failure. */
 
 import {
+  LEDGER_ACCOUNT,
   PERIOD_MS,
   type Holding,
   type Receipt,
@@ -170,7 +171,7 @@ export function listFacts(record: ProvedReceipt): Row[] {
     ["Receipt number", getReceiptNumber(terms) ?? "None"],
     ["Registry id", String(receipt.id)],
     [receipt.status === "active" ? "Holder" : "Last holder", formatAccountId(receipt.holder)],
-    ["Pledgee", receipt.pledgee === null ? "None" : formatAccountId(receipt.pledgee)],
+    ["Pledgee", receipt.pledgee === null ? "None" : formatParty(receipt.pledgee)],
     ["Grain", getCommodityName(receipt.commodity)],
     ["Quantity", formatIssuedQuantity(receipt, terms)],
     ["Quantity at issue", quantity && unit ? `${quantity} ${unit}` : "Not stated"],
@@ -210,4 +211,9 @@ export function listTerms(terms: Terms): Row[] {
 /** Returns the number that the warehouse gave the receipt. */
 export function getReceiptNumber(terms: Terms): string | undefined {
   return new Map(listTerms(terms)).get("receipt number");
+}
+
+/** Like `formatAccountId`, but names the account that locks have as their pledgee. */
+export function formatParty(account: number): string {
+  return account === LEDGER_ACCOUNT ? "The ledger (lock)" : formatAccountId(account);
 }

@@ -1,6 +1,12 @@
 /** Compares an authentic proof with what the user asked. Only a match of all of it is valid. */
 
-import { type Change, MAX_CHECKPOINT_AGE_MS, type Receipt, formatAccountId } from "vidalia-client";
+import {
+  type Change,
+  LEDGER_ACCOUNT,
+  MAX_CHECKPOINT_AGE_MS,
+  type Receipt,
+  formatAccountId,
+} from "vidalia-client";
 
 import {
   type ProvedReceipt,
@@ -64,6 +70,7 @@ function describePledge(receipt: Receipt, account: number | undefined): string {
     return receipt.holder === account ? "Held by you, and pledged to nobody" : "Pledged to nobody";
   }
   if (receipt.pledgee === account) return "Pledged to you";
+  if (receipt.pledgee === LEDGER_ACCOUNT) return "Locked by its holder for a deal";
   const pledge = `Pledged to ${formatAccountId(receipt.pledgee)}`;
   return account === undefined ? pledge : `${pledge}, not to you`;
 }

@@ -20,6 +20,7 @@ import {
 
 import {
   type ProvedReceipt,
+  formatParty,
   type ProvedSite,
   type Row,
   type Verdict,
@@ -122,15 +123,15 @@ export function buildReceiptView(
 }
 
 function formatAccount(account: number | null | undefined): string {
-  return typeof account === "number" ? formatAccountId(account) : "";
+  return typeof account === "number" ? formatParty(account) : "";
 }
 
 function buildChangeTable(changes: readonly Change[]): string[][] {
   const rows = changes.map((change) => [
     formatExactTime(change.timestamp_ms),
-    change.kind.replace("_", " "),
+    (change.cause ?? change.kind).replace("_", " "),
     String(change.receipt ?? ""),
-    formatAccountId(change.signer),
+    formatParty(change.signer),
     change.parts
       ? `ids ${change.parts.join(", ")}`
       : [change.holder, change.pledgee, change.account]

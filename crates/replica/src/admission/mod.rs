@@ -15,10 +15,11 @@ use borsh::BorshDeserialize;
 use parking_lot::Mutex;
 use vidalia_crypto::{SignatureBatch, SigningKey, sign_request, verify_signature};
 use vidalia_governance::Governance;
-use vidalia_ledger::LedgerReader;
+use vidalia_ledger::{KeyRole, LedgerReader};
 use vidalia_types::{
-    Nonce, Now, OperatorId, Outcome, ParsedBatch, PublicKey, REQUEST_NAMESPACE, RawRequest,
-    RegistryId, RequestBody, RequestId, Signature, Signer, decode, hash_value,
+    Extension, Nonce, Now, Operation, OperatorId, Outcome, ParsedBatch, PublicKey,
+    REQUEST_NAMESPACE, RawRequest, RegistryId, RequestBody, RequestId, Signature, Signer, decode,
+    hash_value,
     limits::{FORMAT_VERSION, MAX_EXPIRY_MS},
 };
 use vidalia_verify::build_nonce_body;
@@ -129,6 +130,10 @@ fn extend_refusal(candidates: &mut [Result<Candidate<'_>, Refusal>]) {
             }
         }
     }
+}
+
+fn is_revocation(operations: &[Operation]) -> bool {
+    matches!(operations, [operation] if matches!(Extension::from_operation(operation), Some(Extension::RemoveDelegate(_))))
 }
 
 fn has_valid_signature(id: &RequestId, request: &RawRequest) -> bool {
@@ -315,6 +320,7 @@ impl Admission {
         let RequestBody {
             signer,
             expires_at_ms,
+            operations,
             ..
         } = decode(request.get_body())?;
         let id = request.compute_id(&self.registry_id);
@@ -342,7 +348,12 @@ impl Admission {
                 now_ms: now.unix_ms,
             });
         }
-        let sender = state.identify_sender(signer, &request.get_public_key());
+        let sender = match state.identify_sender(signer, &request.get_public_key()) {
+            Sender::Account(id, KeyRole::Signing) if is_revocation(&operations) => {
+                Sender::Revocation(id)
+            }
+            sender => sender,
+        };
         let charge = (sender, compute_entry_bytes(&request));
         (self.quotas.lock()).check_sender(charge, *free_bytes, self.get_capacity())?;
         *free_bytes = free_bytes.saturating_sub(charge.1);

@@ -27,7 +27,7 @@ const DEBT_RATE_DIVISOR: u64 = 100;
 const MAX_DEBT_SECONDS: u64 = 30;
 /// A successful request repays this multiple of its bytes.
 const REPAYMENT_FACTOR: u64 = 2;
-/// Recent use up to which a recovery key ignores its account's debt.
+/// Recent use up to which a recovery key or a revocation ignores its account's debt.
 const RECOVERY_KEY_BYTES: u64 = 512;
 
 /// The owner of a request's key, according to the last executed block.
@@ -35,6 +35,8 @@ const RECOVERY_KEY_BYTES: u64 = 512;
 pub(crate) enum Sender {
     /// Each role counts separately, so that a stolen signing key cannot delay its replacement.
     Account(AccountId, KeyRole),
+    /// The signing key in a removal of a delegate, which that delegate must not be able to delay.
+    Revocation(AccountId),
     Operator(OperatorId),
     /// The key is not a current key of the signer that the request names.
     Unknown,
@@ -117,12 +119,12 @@ impl Quotas {
                 return Err(Refusal::UnknownKeyRate);
             }
             Sender::Unknown => None,
-            Sender::Account(_, KeyRole::Recovery)
+            Sender::Account(_, KeyRole::Recovery) | Sender::Revocation(_)
                 if recent_bytes + byte_count as u64 <= RECOVERY_KEY_BYTES =>
             {
                 None
             }
-            Sender::Account(id, _) => {
+            Sender::Account(id, _) | Sender::Revocation(id) => {
                 self.volumes.check_account(id)?;
                 Some(Sender::Account(id, KeyRole::Signing))
             }

@@ -373,3 +373,22 @@ fn refuse_request_with_invalid_signature_on_a_leg() {
         [Ok(_), Err(Refusal::InvalidSignature)]
     ));
 }
+
+#[test]
+fn admit_few_removals_of_a_delegate_whatever_the_debt_of_its_account() {
+    let admission = create_admission(2 * LANE_CAPACITY);
+    for _ in 0..31 {
+        execute_requests(&admission, 0, &[Some(Outcome::WrongKey); 1_001], false);
+    }
+    let removal = Extension::RemoveDelegate(PublicKey::default()).to_operation();
+    let is_admitted = |request: &[u8]| {
+        let (results, _) = admission.admit_requests(Now::default(), &[request], &TestState(|| ()));
+        results[0].is_ok()
+    };
+    assert!(!is_admitted(&build_request(0)));
+    let removal = build_request_with(0, vec![removal]);
+    assert_eq!(
+        [(); 4].map(|()| is_admitted(&removal)),
+        [true, true, true, false]
+    );
+}

@@ -1,6 +1,9 @@
 //! Delegates on the command line.
 
-use crate::harness::TestCluster;
+use serde_json::json;
+use vidalia_system::files::write_json;
+
+use crate::{harness::TestCluster, proofs::approve_change};
 
 #[tokio::test]
 async fn let_a_clerk_issue_within_a_limit_until_removed() {
@@ -97,4 +100,85 @@ async fn lock_and_transfer_only_with_two_approvals() {
     );
     workspace.check_read("deal submit deal --key next", 0);
     workspace.check_read(bind, 0);
+}
+
+#[tokio::test]
+async fn issue_and_open_accounts_with_two_approvals() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    let [key, _] = ["first", "second"].map(|name| {
+        let key =
+            workspace.check_command(&format!("keygen --output {name}"), 0)["public_key"].clone();
+        workspace.check_write(
+            0,
+            &format!(
+                "delegate add --delegate-key {name} --operations issue,open-account --approvals 2"
+            ),
+            0,
+        );
+        key.as_str().unwrap().to_owned()
+    });
+    let issue = "issue --key first --receipt-number A1 --holder 1 --commodity corn --grade 2 --quantity 20t";
+    workspace.check_read(issue, 1);
+    let review = workspace.check_read(&format!("{issue} --draft issue"), 0);
+    assert_eq!(review["parties"][1]["gets"][0]["receipt_number"], "A1");
+    workspace.check_read(&format!("{issue} --draft copy"), 0);
+    workspace.check_read(
+        &format!("open-account --key first --public-key {key} --draft opening"),
+        0,
+    );
+    for (file, name) in ["issue", "copy", "opening"]
+        .into_iter()
+        .flat_map(|file| [(file, "first"), (file, "second")])
+    {
+        workspace.check_read(&format!("deal sign {file} --key {name}"), 0);
+    }
+    let receipt = &workspace.check_read("deal submit issue --key first", 0)["receipts"][0];
+    workspace.check_receipt(receipt.as_u64().unwrap(), "--holder 1");
+    let rejection = workspace.check_read("deal submit copy --key first", 1);
+    assert_eq!(
+        (&rejection["obstacle"]["outcome"], &rejection["status"]),
+        (&"wrong_serial".into(), &"blocked".into())
+    );
+    workspace.check_read(&format!("{issue} --draft again"), 1);
+    assert!(workspace.check_read("deal submit opening --key first", 0)["account"].is_u64());
+    assert!(workspace.check_read("deal submit opening --key first", 0)["account"].is_null());
+}
+
+#[tokio::test]
+async fn take_back_a_warehouse_by_its_recovery_key_and_by_a_quorum() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    let [site_key, recovery_key, thief_key, _, last_key] =
+        ["site", "recovery", "thief", "next", "last"].map(|name| {
+            let key = workspace.check_command(&format!("keygen --output {name}"), 0);
+            key["public_key"].as_str().unwrap().to_owned()
+        });
+    let limits =
+        json!({"receipt_quota": 5, "account_quota": 2, "capacity_tonnes": 9, "is_active": true});
+    let site = json!({"name": "Hays", "warehouse_key": site_key, "recovery_key": recovery_key, "limits": limits});
+    write_json(&workspace.get_path("site.json"), &site).unwrap();
+    approve_change(&cluster, "add-site site.json");
+    let account = format!("--account {}", crate::harness::ACCOUNT_COUNT);
+    workspace.check_read(
+        &format!("bind-key --key site {account} --recovery-key recovery"),
+        0,
+    );
+    let takeover = format!("rotate-key --key site --new-key thief --new-recovery-key {thief_key}");
+    workspace.check_read(&takeover, 1);
+    workspace.check_read(
+        &format!("recover-key --recovery-key recovery {account} --new-key next"),
+        0,
+    );
+
+    approve_change(
+        &cluster,
+        &format!("site-keys --site 1 --warehouse-key {last_key}"),
+    );
+    workspace.check_read(&format!("bind-key --key last {account}"), 0);
+    let changes = workspace.check_read(&format!("changes {account}"), 0)["changes"].take();
+    assert_eq!(
+        json!([changes[1]["kind"], changes[1]["cause"]]),
+        json!(["rotate_key", "site_keys"])
+    );
 }

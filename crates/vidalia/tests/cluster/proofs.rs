@@ -154,7 +154,7 @@ async fn verify_lists_of_proofs_and_acknowledgment() {
 }
 
 /// Approves the governance proposal `change` with a quorum.
-fn approve_change(cluster: &TestCluster, change: &str) {
+pub fn approve_change(cluster: &TestCluster, change: &str) {
     let run_governance = |operator: u16, action: &str, arguments: &str| {
         let command =
             format!("governance {action} --config net/operator-{operator}/config.toml {arguments}");

@@ -84,6 +84,17 @@ pub struct DealOptions {
     pub reference: Option<String>,
 }
 
+impl Default for DealOptions {
+    fn default() -> Self {
+        Self {
+            confirmers: Vec::new(),
+            locking_accounts: Vec::new(),
+            lifetime: Duration::from_secs(3_600),
+            reference: None,
+        }
+    }
+}
+
 /// Returns one leg for each run of `steps` of one account. `records` have the current versions.
 fn build_legs(
     steps: &[PartyStep],
@@ -142,12 +153,6 @@ pub async fn draft_deal(
     steps: &[PartyStep],
     options: &DealOptions,
 ) -> Result<DealFile> {
-    let lifetime_ms = u64::try_from(options.lifetime.as_millis()).unwrap_or(u64::MAX);
-    if !(1..=MAX_DEAL_LIFETIME_MS).contains(&lifetime_ms) {
-        return Err(InvalidInput(
-            "a deal is valid for at most 7 days".to_owned(),
-        ));
-    }
     let ids = Vec::from_iter(steps.iter().filter_map(|step| match &step.action {
         PartyAction::Receipt(step) => Some(step.receipt),
         PartyAction::Part(_) => None,
@@ -155,13 +160,42 @@ pub async fn draft_deal(
     let records = client.fetch_records(&ids, ProofTarget::Current).await?;
     let records =
         (records.into_iter()).map(|record| (record.receipt.id, (record.receipt, record.terms)));
+    let legs = build_legs(steps, options, records.collect())?;
+    build_file(client, legs, options).await
+}
+
+/// Returns the unsigned deal in which the delegates of `account` approve `operation`.
+pub async fn draft_approval(
+    client: &Client,
+    account: AccountId,
+    operation: Operation,
+) -> Result<DealFile> {
+    let operations = vec![operation];
+    build_file(
+        client,
+        vec![Leg {
+            account,
+            operations,
+        }],
+        &DealOptions::default(),
+    )
+    .await
+}
+
+async fn build_file(client: &Client, legs: Vec<Leg>, options: &DealOptions) -> Result<DealFile> {
+    let lifetime_ms = u64::try_from(options.lifetime.as_millis()).unwrap_or(u64::MAX);
+    if !(1..=MAX_DEAL_LIFETIME_MS).contains(&lifetime_ms) {
+        return Err(InvalidInput(
+            "a deal is valid for at most 7 days".to_owned(),
+        ));
+    }
     let now_ms = client.fetch_time_ms().await;
     let mut deal = Deal {
         valid_from_ms: now_ms.saturating_sub(START_MARGIN_MS),
         deadline_ms: now_ms + lifetime_ms,
         nonce: rand::random(),
         locking_accounts: Vec::from_iter(BTreeSet::from_iter(options.locking_accounts.clone())),
-        legs: build_legs(steps, options, records.collect())?,
+        legs,
     };
     let mut confirmers = BTreeSet::from_iter(options.confirmers.clone());
     let recipients = list_recipients(&deal);

@@ -28,10 +28,18 @@ pub fn describe_operation(operation: &Operation) -> String {
             quantities.len()
         ),
         Operation::Issue(issuance) => format!(
-            "issue serial {} of site {} to account {}",
-            issuance.serial, issuance.site, issuance.holder
+            "issue serial {} of site {} to account {} with the terms {:?}",
+            issuance.serial,
+            issuance.site,
+            issuance.holder,
+            String::from_utf8_lossy(&issuance.terms.0)
         ),
-        Operation::OpenAccount { key, .. } => format!("open an account for key {key}"),
+        Operation::OpenAccount { key, recovery_key } => format!(
+            "open an account with key {key} and {}",
+            recovery_key.map_or("no recovery key".to_owned(), |key| format!(
+                "recovery key {key}"
+            ))
+        ),
         Operation::RotateKey { .. } | Operation::After(_) | Operation::Governance(_) => {
             match Extension::from_operation(operation) {
                 Some(Extension::TransferPart { index, to }) => {
@@ -91,6 +99,7 @@ impl Obstacle {
             (_, UnknownAccount) => {
                 "the recipient does not exist, or requires consent and has no leg"
             }
+            (_, WrongSerial) => "the site has issued another receipt since the draft",
             (_, UnknownReceipt) => "the receipt or part does not exist",
             _ => "the operation is not allowed",
         };

@@ -7,7 +7,7 @@ mod file;
 mod review;
 mod signing;
 
-pub use draft::{DealOptions, PartyStep, PartyStepError, draft_deal};
+pub use draft::{DealOptions, PartyStep, PartyStepError, draft_approval, draft_deal};
 pub use effects::{Effect, Right};
 pub use explanation::{Obstacle, describe_operation};
 pub use file::DealFile;

@@ -1,7 +1,7 @@
 //! The state of a deal, and what each account gives and gets, from proofs of one period.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     time::Duration,
 };
 
@@ -177,6 +177,31 @@ fn find_refused_step(
         .or(refused.map(|(index, ..)| (index, Outcome::UnknownAccount)))
 }
 
+/// Returns the first issue of `deal` that its site would reject for its signer or its serial.
+async fn find_refused_issue(
+    client: &Client,
+    deal: &Deal,
+    target: ProofTarget,
+) -> Result<Option<(usize, Outcome)>> {
+    let mut sites = BTreeMap::new();
+    for step in deal.iterate_steps() {
+        let Some(Operation::Issue(issuance)) = step.operation else {
+            continue;
+        };
+        let site = match sites.entry(issuance.site) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                entry.insert(client.fetch_site_proof(issuance.site, target).await?.leaf)
+            }
+        };
+        if let Err(outcome) = site.check_issuer(step.account, issuance.serial) {
+            return Ok(Some((step.index, outcome)));
+        }
+        site.next_serial += 1;
+    }
+    Ok(None)
+}
+
 fn list_parties(deal: &Deal, effects: &[Effect]) -> Vec<Party> {
     let affected = effects
         .iter()
@@ -303,7 +328,8 @@ pub async fn review_deal(
         false => Some(client.fetch_batch_proof(&ids, target).await?),
     };
     let holdings = receipts.iter().flat_map(|proof| proof.iterate_holdings());
-    let effects = compute_effects(deal, locks, holdings);
+    let refused_issue = find_refused_issue(client, deal, target).await?;
+    let effects = refused_issue.map_or_else(|| compute_effects(deal, locks, holdings), Err);
     let status =
         determine_status(client, file, record, (state.timestamp_ms, effects.is_ok())).await?;
     let rejection =

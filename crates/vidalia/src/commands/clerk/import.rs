@@ -17,11 +17,12 @@ use vidalia_client::ProofTarget;
 use vidalia_types::{AccountId, CommodityId, SiteId};
 use vidalia_workflows::{
     WorkflowError,
-    import::{issue_entry, plan_import},
+    import::{issue_entry, plan_import, plan_issue},
 };
 
 use crate::commands::{
     bulk_session::BulkSession,
+    deals::deal::write_approval,
     files::{FormatArguments, describe_list, read_table},
     registry::SignerArguments,
 };
@@ -80,6 +81,9 @@ pub struct IssueArguments {
     /// A further field of the terms, such as moisture_percent=14.5; repeatable
     #[arg(long, value_name = "NAME=TEXT", value_parser = parse_field)]
     field: Vec<(String, String)>,
+    /// Only write a deal to this file, for delegates that need several approvals
+    #[arg(long, value_name = "FILE")]
+    draft: Option<PathBuf>,
 }
 
 /// Returns the receipt number in `text`, and whether an apostrophe confirms it.
@@ -165,6 +169,11 @@ pub async fn issue_receipt(arguments: IssueArguments, output: Output) -> Command
     totals.add_mass(entry.commodity, entry.unit, entry.mass);
     let unit_weights = totals.list_unit_weights();
     let session = BulkSession::open(&arguments.signer)?;
+    if let Some(path) = &arguments.draft {
+        let context = session.build_context();
+        let operation = plan_issue(context, entry, arguments.issue_date.is_none()).await?;
+        return write_approval(context.client, (context.account, operation), path, output).await;
+    }
     let result = issue_entry(
         session.build_context(),
         entry,

@@ -1,6 +1,9 @@
 //! `deal draft`, `show`, `sign`, `submit` and `withdraw`.
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::Result;
 use serde_json::json;
@@ -11,11 +14,13 @@ use vidalia_cli::{
 use vidalia_client::{Client, ProofTarget};
 use vidalia_crypto::SigningKey;
 use vidalia_types::{
-    AccountId, Acknowledgment, DealId, Extension, LEDGER_ACCOUNT, Outcome, limits::MAX_OPERATIONS,
+    AccountId, Acknowledgment, DealId, Extension, LEDGER_ACCOUNT, Operation, Outcome,
+    limits::MAX_OPERATIONS,
 };
 use vidalia_workflows::{
     deals::{
-        DealFile, DealOptions, DealStatus, Obstacle, PartyStep, draft_deal, review_deal, sign_deal,
+        DealFile, DealOptions, DealStatus, Obstacle, PartyStep, draft_approval, draft_deal,
+        review_deal, sign_deal,
     },
     key_file::KeyFile,
     reports::WriteReport,
@@ -118,7 +123,7 @@ pub async fn run_deal(command: DealCommand, output: Output) -> CommandResult {
     }
 }
 
-async fn load_deal(client: &Client, path: &std::path::Path) -> Result<DealFile> {
+async fn load_deal(client: &Client, path: &Path) -> Result<DealFile> {
     Ok(DealFile::load_file(path, &client.get_registry_id().await?)?)
 }
 
@@ -131,12 +136,37 @@ async fn write_draft(arguments: DraftArguments, output: Output) -> CommandResult
         reference: arguments.reference,
     };
     let file = draft_deal(&client, &arguments.steps, &options).await?;
-    let review = review_deal(&client, &file, ProofTarget::Latest).await?;
+    save_draft(&client, &file, &arguments.output, output).await
+}
+
+/// Writes the deal in which the delegates of `account` approve `operation` to `path`.
+pub async fn write_approval(
+    client: &Client,
+    (account, operation): (AccountId, Operation),
+    path: &Path,
+    output: Output,
+) -> CommandResult {
+    save_draft(
+        client,
+        &draft_approval(client, account, operation).await?,
+        path,
+        output,
+    )
+    .await
+}
+
+async fn save_draft(
+    client: &Client,
+    file: &DealFile,
+    path: &Path,
+    output: Output,
+) -> CommandResult {
+    let review = review_deal(client, file, ProofTarget::Latest).await?;
     if let Some(obstacle) = review.obstacle {
         return Err(RejectedError(format!("the deal cannot commit: {obstacle}")).into());
     }
-    file.create_file(&arguments.output)?;
-    review.print_after_write(Some(&arguments.output), output);
+    file.create_file(path)?;
+    review.print_after_write(Some(path), output);
     Ok(ExitStatus::Success)
 }
 
