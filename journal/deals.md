@@ -43,6 +43,16 @@ Records do not survive a declared loss, and a reset of block time revives deals 
 
 ## Cost
 
+Instructions of `execute_batches` for each plain transfer, by Callgrind on the ledger's benchmark (`--receipts 200000 --blocks 30`, 180,000 transfers, one run each):
+
+| Version | Instructions |
+|---|---|
+| Before deals | 2,550 |
+| With the system table in every savepoint, and the check of consent | 2,625 |
+| With no savepoint for a single transfer, pledge, release or enforcement | 2,423 |
+
+Such a request writes only after its last check, so it never needed a rollback. The table was empty in these runs; with records, a transfer also reads one bit.
+
 Through the command line on four local operators (load average 47), three swaps committed in 0.27, 0.20 and 0.20 s, and three transfers between them in 0.20 s each.
 
 ## Checks
