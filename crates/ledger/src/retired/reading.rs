@@ -30,11 +30,16 @@ impl SharedState {
 
     /// Returns the latest records in `range`, which is within one chunk and may pass the last receipt.
     pub(crate) fn read_receipts(&self, range: Range<usize>) -> LedgerResult<Vec<ReceiptRecord>> {
-        let (mut held, tables) = (Vec::new(), self.tables.read());
-        let is_sparse = tables.receipts.find_sparse_chunk(range.start).is_some();
-        (tables.receipts).visit_records(range.clone(), |index, record| held.push((index, *record)));
+        let tables = self.tables.read();
+        let Some(chunk) = tables.receipts.find_sparse_chunk(range.start) else {
+            let mut records = Vec::with_capacity(range.len());
+            (tables.receipts).visit_records(range, |_, record| records.push(*record));
+            return Ok(records);
+        };
+        let held = chunk.iterate_records(range.clone());
+        let held = Vec::from_iter(held.map(|(index, record)| (index, *record)));
         drop(tables);
-        if !is_sparse || held.len() == range.len() {
+        if held.len() == range.len() {
             return Ok(held.into_iter().map(|(_, record)| record).collect());
         }
         let records = files::read_records(&*self.context.data, range.clone(), held.into_iter());
