@@ -19,8 +19,9 @@ async function runJob({ id, account, seed, receipt, to }) {
   let error = null;
   try {
     const client = new Client(registry);
-    const after = await client.transferReceipt(new AccountKey(account, seed), receipt, to);
-    await client.checkBlockReceipt({ receipt, holder: to }, { after });
+    const key = new AccountKey(account, seed);
+    const { proof } = await client.transferWithProof(key, receipt, to);
+    if (proof.pages[0].receipts[0].holder !== to) throw new Error(`expected holder ${to}`);
   } catch (cause) {
     error = String(cause);
   }

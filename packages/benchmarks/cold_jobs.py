@@ -20,8 +20,8 @@ def run_job(job: dict[str, Any]) -> None:
     try:
         with Client(registry) as client:
             key = AccountKey(job["account"], bytes.fromhex(job["seed"]))
-            after = client.transfer_receipt(key, job["receipt"], job["to"])
-            client.check_block_receipt(job["receipt"], holder=job["to"], after=after)
+            verified = client.transfer_with_proof(key, job["receipt"], job["to"])
+            assert verified.proof.pages[0].receipts[0].holder == job["to"]
     except Exception as cause:
         error = repr(cause)
     with output_lock:
