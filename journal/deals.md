@@ -66,4 +66,5 @@ It needs no new mechanism. A proposal appoints an account, whose delegates with 
 - A hold derives `enforce` and `pledge` under account 4294967294, which changes both holder and pledgee, and stores the former two. Lifting it derives release, transfer and, under the holder, the former pledge.
 - A hold on a locked receipt must end that deal first, because a lock assumes that its receipts stay unchanged.
 - A delayed order is a record with a due time, like a deal's deadline. Re-keying is `finish_key_change` with a derived `rotate_key`, as for a site.
+- The packages parse every kind of system record, because a proof of absence shows a neighbor. They need the new kinds in the same release.
 - `ChangeCause` already reads unknown values, so feeds can name a hold.

@@ -164,18 +164,19 @@ def check_conclusions(season: Season, output: str) -> None:
 def test_read_deals_in_deployed_python_package(season: Season, tmp_path: Path) -> None:
     source = f"""if True:
         import json, vidalia
+        from concurrent.futures import ThreadPoolExecutor
         given = json.loads({build_input(season)})
-        with vidalia.Client(given["registry"]) as client:
-            receipts = {{receipt for _, receipt, _, _ in given["claims"]}}
-            titles = {{receipt: client.fetch_title(receipt) for receipt in receipts}}
+        with vidalia.Client(given["registry"]) as client, ThreadPoolExecutor(16) as pool:
+            receipts = list({{receipt for _, receipt, _, _ in given["claims"]}})
+            titles = dict(zip(receipts, pool.map(client.fetch_title, receipts)))
             records = [titles[claim[1]].find_receipt_at(claim[0]) for claim in given["claims"]]
             lookups = [client.find_request(bytes.fromhex(id), ms) for id, ms in given["legs"]]
-            counts = []
-            for account, text in given["portfolios"]:
+            def count_mismatches(account, text):
                 period = json.loads(text)["receipts"]["checkpoint"]["period"]
                 portfolio = client.verifier.verify_portfolio_proof(text, account, period=period)
                 tracker = vidalia.AccountTracker.from_portfolio(portfolio)
-                counts.append(len(client.reconcile_account(tracker).mismatches))
+                return len(client.reconcile_account(tracker).mismatches)
+            counts = list(pool.map(count_mismatches, *zip(*given["portfolios"])))
             try:
                 account, key = given["sponsored"]
                 key_check = client.check_account_keys(account, bytes.fromhex(key)) and "valid"
