@@ -4,6 +4,10 @@
 //! A period must be signed within `MAX_CHECKPOINT_LAG_MS` of its end. That time is divided into the
 //! leader's own, one *term* for each of `MAX_FAULTY_SUCCESSORS` faulty successors, and one for an honest
 //! one. Round trips count only up to the nearest quorum, so faulty members can only shorten them.
+//!
+//! No measurement shows a slow voter that is needed only because faulty ones withhold their votes, but
+//! leaders that commit and are then replaced for slowness do. If those were faulty, they count among
+//! the faulty ones in a row. Either way their terms are free, and later leaders get them as *slack*.
 
 use vidalia_types::limits::MAX_CHECKPOINT_LAG_MS;
 
@@ -13,6 +17,8 @@ use crate::timing::Timing;
 pub(crate) const ROUNDS_UNTIL_COMMIT: u64 = 3;
 /// The faulty successors of a failed leader with which a period must be on time.
 const MAX_FAULTY_SUCCESSORS: u64 = 5;
+/// Most replaced leaders whose terms become slack.
+pub(crate) const MAX_SLOW_VIEWS: u64 = 2;
 /// A successor's term, in percent of the timeout.
 const TERM_PERCENT: u64 = 55;
 
@@ -46,10 +52,17 @@ pub(crate) struct DeadlineBudget {
     /// A round in which every link is as slow as it recently was once. A round waits for its
     /// slowest link, so under loss or load that is typical.
     slow_round_ms: u64,
+    /// The recent views that committed and were then replaced for slowness.
+    slow_view_count: u64,
 }
 
 impl DeadlineBudget {
-    pub fn new(timing: &Timing, timeout_ms: u64, measured: &Measurements) -> Self {
+    pub fn new(
+        timing: &Timing,
+        timeout_ms: u64,
+        slow_view_count: u64,
+        measured: &Measurements,
+    ) -> Self {
         let [median_ms, peak_ms] = [|times: &(u64, u64)| times.0, |times: &(u64, u64)| times.1]
             .map(|select| measured.find_round_trip_ms(measured.quorum, select));
         let (allowed_ms, max_ms) = (timing.round_trip_ms.start, timing.round_trip_ms.end);
@@ -58,6 +71,7 @@ impl DeadlineBudget {
         let term_round_ms = timing.timeout_ms * TERM_PERCENT / (100 * ROUNDS_UNTIL_COMMIT);
         Self {
             timeout_ms,
+            slow_view_count,
             configured_timeout_ms: timing.timeout_ms,
             round_ms: timing.round_ms,
             backoff_term_ms: timing.backoff_term_ms,
@@ -70,6 +84,10 @@ impl DeadlineBudget {
     /// Returns `duration_ms` plus the excess of `round_count` rounds.
     fn extend_duration(&self, duration_ms: u64, round_count: u64) -> u64 {
         duration_ms + round_count * self.excess_ms
+    }
+
+    fn compute_slack_ms(&self) -> u64 {
+        self.slow_view_count * self.configured_timeout_ms * TERM_PERCENT / 100
     }
 
     /// Returns the least time from the start of a view for what takes `round_count` rounds.
@@ -95,17 +113,22 @@ impl DeadlineBudget {
             true => self.configured_timeout_ms,
             false => self.timeout_ms,
         };
-        self.extend_duration(timeout_ms, ROUNDS_UNTIL_COMMIT)
+        self.extend_duration(timeout_ms + self.compute_slack_ms(), ROUNDS_UNTIL_COMMIT)
     }
 
     /// Returns the time for `commit_count` commits in a row.
     pub fn compute_commits_ms(&self, commit_count: u64) -> u64 {
-        self.extend_duration((commit_count + 1) * self.timeout_ms / 2, commit_count + 2)
+        let duration_ms = (commit_count + 1) * self.timeout_ms / 2
+            + (commit_count + 3) * self.compute_slack_ms() / 4;
+        self.extend_duration(duration_ms, commit_count + 2)
     }
 
     /// Returns the age up to which the commit of a block counts as progress.
     pub fn compute_max_block_age_ms(&self) -> u64 {
-        self.extend_duration(self.timeout_ms + 2 * self.round_ms, 2)
+        self.extend_duration(
+            self.timeout_ms + 2 * self.round_ms + self.compute_slack_ms(),
+            2,
+        )
     }
 
     /// Returns the time for the final block of an epoch.
@@ -132,11 +155,15 @@ impl DeadlineBudget {
     /// `failed_view_count` views have ended since the last fresh commit.
     pub fn find_closing_lag_ms(&self, start_lag_ms: i64, failed_view_count: u64) -> Option<u64> {
         let add_to_start = |duration_ms: u64| duration_ms.saturating_add_signed(start_lag_ms);
-        let least_ms = (self.compute_commit_ms(false)).max(add_to_start(self.compute_term_ms()));
+        let least_ms = (self.extend_duration(self.timeout_ms, ROUNDS_UNTIL_COMMIT))
+            .max(add_to_start(self.compute_term_ms()));
         // Unlike a successor, the leader has full blocks in progress at the end of the period.
         let commit_ms = self.compute_takeover_ms(ROUNDS_UNTIL_COMMIT);
-        let needed_ms = (2 * commit_ms).max(add_to_start(commit_ms));
-        let term_count = MAX_FAULTY_SUCCESSORS.saturating_sub(failed_view_count) + 1;
+        let needed_ms = (2 * commit_ms)
+            .max(add_to_start(commit_ms))
+            .max(least_ms + self.compute_slack_ms());
+        let term_count =
+            MAX_FAULTY_SUCCESSORS.saturating_sub(self.slow_view_count + failed_view_count) + 1;
         let spare_ms =
             MAX_CHECKPOINT_LAG_MS.saturating_sub(term_count * self.compute_term_interval_ms());
         let lag_ms = least_ms.max(needed_ms.min(spare_ms));

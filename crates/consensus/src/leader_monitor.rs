@@ -9,7 +9,7 @@ use vidalia_types::{Now, limits::MAX_CHECKPOINT_LAG_MS};
 
 use crate::{
     backoff::Backoff,
-    deadline_budget::{DeadlineBudget, Measurements, ROUNDS_UNTIL_COMMIT},
+    deadline_budget::{DeadlineBudget, MAX_SLOW_VIEWS, Measurements, ROUNDS_UNTIL_COMMIT},
     latency::Durations,
     timing::Timing,
 };
@@ -103,6 +103,10 @@ pub(crate) struct LeaderMonitor {
     was_opening_late: bool,
     /// The views that have ended since the last fresh commit.
     failed_view_count: u64,
+    /// When each of the latest views ended that had committed and was then too slow.
+    slow_views_ms: VecDeque<u64>,
+    /// How many of those were recent at the last fresh commit.
+    slow_view_count: u64,
     /// The leaders since the last fresh commit that were silent at the end of their view and since.
     silent_leaders: BTreeSet<usize>,
 }
@@ -119,6 +123,8 @@ impl LeaderMonitor {
             is_proposal_awaited: false,
             was_opening_late: false,
             failed_view_count: 0,
+            slow_views_ms: VecDeque::new(),
+            slow_view_count: 0,
             silent_leaders: BTreeSet::new(),
         }
     }
@@ -136,7 +142,12 @@ impl LeaderMonitor {
     }
 
     pub fn build_budget(&self, measured: &Measurements) -> DeadlineBudget {
-        DeadlineBudget::new(&self.timing, self.get_timeout_ms(), measured)
+        DeadlineBudget::new(
+            &self.timing,
+            self.get_timeout_ms(),
+            self.slow_view_count,
+            measured,
+        )
     }
 
     /// Returns the time from which `obligation` is overdue, or `None` while it does not apply.
@@ -260,6 +271,10 @@ impl LeaderMonitor {
         } else {
             self.was_opening_late
         };
+        if has_failed && self.progress_ms.len() > 1 {
+            self.slow_views_ms.push_front(observed.now_ms);
+            self.slow_views_ms.truncate(MAX_SLOW_VIEWS as usize);
+        }
         if has_failed {
             self.backoff.record_failure(&self.timing, observed.now_ms);
         } else if obligation == Obligation::Respond
@@ -299,6 +314,9 @@ impl LeaderMonitor {
         }
         (self.progress_timestamp_ms, self.was_opening_late) = (highest_ms, false);
         self.failed_view_count = 0;
+        (self.slow_views_ms)
+            .retain(|end_ms| now.monotonic_ms < end_ms + self.timing.slow_view_lifetime_ms);
+        self.slow_view_count = self.slow_views_ms.len() as u64;
         self.silent_leaders.clear();
         let interval_ms = now.monotonic_ms - self.get_last_progress_ms();
         self.commit_intervals.record_sample(interval_ms);

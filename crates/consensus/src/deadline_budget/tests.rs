@@ -33,9 +33,9 @@ fn add_false_reports(rng: &mut ChaCha12Rng, measured: &mut Measurements, fault_l
     }
 }
 
-fn build_budget(measured: &Measurements) -> DeadlineBudget {
+fn build_budget(slow_view_count: u64, measured: &Measurements) -> DeadlineBudget {
     let timing = Timing::new(&Parameters::default());
-    DeadlineBudget::new(&timing, timing.timeout_ms, measured)
+    DeadlineBudget::new(&timing, timing.timeout_ms, slow_view_count, measured)
 }
 
 /// Returns when an honest leader has closed a period, after a leader and `successor_count` successors
@@ -43,25 +43,25 @@ fn build_budget(measured: &Measurements) -> DeadlineBudget {
 fn compute_worst_lag_ms(
     rng: &mut ChaCha12Rng,
     (fault_limit, honest): &(usize, Measurements),
-    successor_count: u64,
+    (slow_view_count, successor_count): (u64, u64),
 ) -> Option<u64> {
     let mut start_lag_ms = -rng.random_range(0..10_000);
     for failed_view_count in 0..=successor_count {
         let mut measured = honest.clone();
         add_false_reports(rng, &mut measured, *fault_limit);
-        let lag_ms =
-            build_budget(&measured).find_closing_lag_ms(start_lag_ms, failed_view_count)?;
+        let lag_ms = build_budget(slow_view_count, &measured)
+            .find_closing_lag_ms(start_lag_ms, failed_view_count)?;
         start_lag_ms = (lag_ms + MAX_VIEW_CHANGE_MS) as i64;
     }
-    Some(start_lag_ms as u64 + build_budget(honest).compute_term_ms())
+    Some(start_lag_ms as u64 + build_budget(0, honest).compute_term_ms())
 }
 
 #[test]
-fn close_period_on_time_after_five_faulty_successors_whatever_the_packet_loss() {
+fn close_period_on_time_after_six_faulty_leaders_whatever_the_packet_loss() {
     for seed in 0..CASE_COUNT {
         let rng = &mut ChaCha12Rng::seed_from_u64(seed);
         let honest = draw_measurements(rng, (120, 60));
-        let lag_ms = compute_worst_lag_ms(rng, &honest, 5);
+        let lag_ms = compute_worst_lag_ms(rng, &honest, (seed % 3, 5 - seed % 3));
         assert!(
             lag_ms.is_some_and(|lag_ms| lag_ms <= MAX_CHECKPOINT_LAG_MS),
             "seed {seed}: {lag_ms:?}"
@@ -74,7 +74,7 @@ fn close_period_on_time_after_one_faulty_successor_on_any_network() {
     for seed in 0..CASE_COUNT {
         let rng = &mut ChaCha12Rng::seed_from_u64(seed);
         let honest = draw_measurements(rng, (2_000, 60));
-        let lag_ms = compute_worst_lag_ms(rng, &honest, 1);
+        let lag_ms = compute_worst_lag_ms(rng, &honest, (0, 1));
         assert!(
             lag_ms.is_some_and(|lag_ms| lag_ms <= MAX_CHECKPOINT_LAG_MS),
             "seed {seed}: {lag_ms:?}"
@@ -86,7 +86,7 @@ fn close_period_on_time_after_one_faulty_successor_on_any_network() {
 fn give_every_successor_a_whole_term_and_replace_none_too_late() {
     for seed in 0..CASE_COUNT {
         let rng = &mut ChaCha12Rng::seed_from_u64(seed);
-        let budget = build_budget(&draw_measurements(rng, (400, 300)).1);
+        let budget = build_budget(seed % 3, &draw_measurements(rng, (400, 300)).1);
         let (start_lag_ms, term_ms) = (rng.random_range(0..3_000), budget.compute_term_ms());
         if let Some(lag_ms) = budget.find_closing_lag_ms(start_lag_ms, rng.random_range(0..10)) {
             let bounds_ms = start_lag_ms as u64 + term_ms..=MAX_CHECKPOINT_LAG_MS - term_ms;
@@ -115,9 +115,9 @@ fn raise_no_deadline_by_false_reports() {
         let rng = &mut ChaCha12Rng::seed_from_u64(seed);
         let max_ms = (rng.random_range(0..400), 100);
         let (fault_limit, mut measured) = draw_measurements(rng, max_ms);
-        let honest = build_budget(&measured);
+        let honest = build_budget(0, &measured);
         add_false_reports(rng, &mut measured, fault_limit);
-        let actual = build_budget(&measured);
+        let actual = build_budget(0, &measured);
         let pairs = list_durations_ms(actual)
             .into_iter()
             .zip(list_durations_ms(honest));
