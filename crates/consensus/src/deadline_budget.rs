@@ -71,7 +71,8 @@ impl DeadlineBudget {
         let term_round_ms = timing.timeout_ms * TERM_PERCENT / (100 * ROUNDS_UNTIL_COMMIT);
         Self {
             timeout_ms,
-            slow_view_count,
+            // The backoff covers a network that is measurably too slow.
+            slow_view_count: slow_view_count * u64::from(median_ms <= Some(max_ms)),
             configured_timeout_ms: timing.timeout_ms,
             round_ms: timing.round_ms,
             backoff_term_ms: timing.backoff_term_ms,

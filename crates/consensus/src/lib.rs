@@ -34,6 +34,7 @@ mod peers;
 mod probe;
 mod progress;
 mod proposal;
+mod relays;
 pub mod safety;
 mod timing;
 mod voter;

@@ -33,6 +33,7 @@ use crate::{
     pacemaker::Pacemaker,
     peers::Peers,
     probe::{Probe, VoteEvidence},
+    relays::Relays,
     voter::{VoteInputs, Voter},
 };
 
@@ -101,7 +102,7 @@ pub struct Consensus {
     leader: Option<Leader>,
     /// This operator's part as the leader of the previous view.
     previous_leader: Option<Leader>,
-    relays: relay::Relays,
+    relays: Relays,
     pacemaker: Pacemaker,
     monitor: LeaderMonitor,
     latency: Latency,
@@ -184,7 +185,7 @@ impl Consensus {
             schedule: start.schedule,
             certified_leader: None,
             previous_leader: None,
-            relays: relay::Relays::new(member_count),
+            relays: Relays::new(member_count),
             new_views: vec![None; member_count],
             request_budgets: RateLimiter::new(request_rate, request_rate),
             probe_budgets: RateLimiter::new(request_rate, request_rate),

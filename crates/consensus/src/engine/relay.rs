@@ -17,24 +17,6 @@ const BLOCK_REQUEST_PEER_COUNT: usize = 3;
 /// Requests within the lifetime of a subscription. Half of the signers may be faulty.
 const RENEWALS_PER_LIFETIME: u64 = 3;
 
-pub(super) struct Relays {
-    /// Until when each member gets the proposals that this operator receives.
-    expiries_ms: Vec<u64>,
-    next_renewal_ms: u64,
-    /// The block of the highest round that each member has relayed.
-    pub blocks: Vec<Option<(BlockHash, Arc<Block>)>>,
-}
-
-impl Relays {
-    pub fn new(member_count: usize) -> Self {
-        Self {
-            expiries_ms: vec![0; member_count],
-            next_renewal_ms: 0,
-            blocks: vec![None; member_count],
-        }
-    }
-}
-
 impl Consensus {
     /// Asks some signers of the highest certificate for the block with `hash`, and for later ones.
     pub(super) fn request_block(&mut self, now_ms: u64, hash: BlockHash) {
