@@ -15,7 +15,7 @@ use crate::{
     BatchQuery, Body, Opening, Proposal, Statement,
     chain::Chain,
     context::Context,
-    lanes::Lanes,
+    lanes::{Capacity, Lanes},
     ordering::{Selector, may_order_batches},
     peers::Peers,
     safety::{MAX_OPENING_INDEX, build_vote_data},
@@ -274,6 +274,9 @@ impl Leader {
     ) -> Option<(Block, bool)> {
         let tip = inputs.chain.compute_tip(&inputs.chain.highest).ok()?;
         let timestamp_ms = now.unix_ms.max(tip.position.timestamp_ms + 1);
+        if Capacity::is_quorum_saturated(context, now.monotonic_ms, inputs.peers) {
+            self.selector.record_saturation(context, now.monotonic_ms);
+        }
         let batches = if tip.is_final
             || inputs.is_closing_urgent
             || !may_order_batches(round, inputs.chain.committed.round)

@@ -94,6 +94,11 @@ impl Selector {
             .clamp(min_ms, 2 * min_ms);
     }
 
+    /// Sets the longest hold time, because each vote would wait for a queue of verification jobs.
+    pub fn record_saturation(&mut self, context: &Context, now_ms: u64) {
+        self.hold_end_ms = now_ms + context.timing.hold_limit_ms.end * 100 / HOLD_DECAY_PERCENT;
+    }
+
     /// Orders `lane` only from reports for a while, because its owner has not reached the voters.
     pub fn demote_lane(&mut self, context: &Context, now_ms: u64, lane: usize) {
         self.demoted_until_ms[lane] = now_ms + context.timing.demotion_ms;

@@ -151,15 +151,16 @@ impl<P: Ord> UplinkController<P> {
         let rate = self.bytes_per_second;
         let sent_bytes = lane_bytes + response_bytes;
         let sent_rate = sent_bytes * 1_000 / duration_ms;
-        if queue_ms <= limits.max_queue_ms && sent_rate >= rate - rate / 4 {
-            let divisor = match self.has_caused_queue || lane_bytes > response_bytes {
+        // No client waits for responses, so they may cause only half of the queue.
+        let is_mostly_lane = lane_bytes > response_bytes;
+        let has_queue = queue_ms > limits.max_queue_ms >> u32::from(!is_mostly_lane);
+        if !has_queue && sent_rate >= rate - rate / 4 {
+            let divisor = match self.has_caused_queue || is_mostly_lane {
                 true => INCREASE_DIVISOR,
                 false => FIRST_INCREASE_DIVISOR,
             };
             self.bytes_per_second = rate.saturating_add(rate.div_ceil(divisor));
-        } else if queue_ms > limits.max_queue_ms
-            && sent_rate >= limits.min_bytes_per_second.min(rate / 2)
-        {
+        } else if has_queue && sent_rate >= limits.min_bytes_per_second.min(rate / 2) {
             // The link needs `queue_ms` longer for these bytes than they took to be sent. The queue of
             // a link that is hardly in use has another cause.
             self.bytes_per_second = rate

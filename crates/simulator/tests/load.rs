@@ -149,12 +149,12 @@ fn prove_on_time_in_every_seed_with_slow_operators() {
 fn sign_on_time_and_keep_the_rate_under_overload() {
     // A transfer takes 20 microseconds.
     let capacity = Hardware::SATURATED.cpu_millicores * 50;
-    let runs = Runs::run_case("overload-frozen", |test| {
-        test.requests_per_second = 2 * capacity
-    });
-    assert!(runs.compute_max(|report| report.compute_max_lag_ms(..)) <= MAX_CHECKPOINT_LAG_MS);
-    let rate = runs.compute_min(|report| report.compute_committed_rate(5_000, 15_000));
-    assert!(rate >= capacity * 85 / 100);
+    for name in ["overload", "overload-frozen"] {
+        let runs = Runs::run_case(name, |test| test.requests_per_second = 2 * capacity);
+        assert!(runs.compute_max(|report| report.compute_max_lag_ms(..)) <= MAX_CHECKPOINT_LAG_MS);
+        let rate = runs.compute_min(|report| report.compute_committed_rate(5_000, 15_000));
+        assert!(rate >= capacity * 90 / 100);
+    }
 }
 
 #[test]

@@ -48,7 +48,7 @@ impl Capacity {
     }
 
     /// Returns whether some peer is saturated, and the voters with spare capacity are no quorum.
-    fn is_quorum_saturated(context: &Context, now_ms: u64, peers: &Peers) -> bool {
+    pub fn is_quorum_saturated(context: &Context, now_ms: u64, peers: &Peers) -> bool {
         let voters = (peers.iterate_live(now_ms, context.timing.max_report_age_ms))
             .filter(|(member, progress)| progress.is_voting && Some(*member) != context.own_member);
         let (saturated, unsaturated): (Vec<_>, Vec<_>) =

@@ -4,7 +4,10 @@
 use vidalia_consensus::*;
 use vidalia_types::*;
 
-use crate::harness::*;
+use crate::{
+    harness::*,
+    leading::{open_view, take_proposal},
+};
 
 const TRANSFER_BYTES: usize = 139;
 const FULL_BACKLOG: usize = 25_000 * TRANSFER_BYTES;
@@ -147,4 +150,27 @@ fn report_no_saturation_while_batches_only_wait_for_the_window() {
         _ => None,
     });
     assert_eq!(reports.last(), Some(&(5, false)));
+}
+
+#[test]
+fn order_no_unreported_batch_while_the_quorum_is_saturated() {
+    for (saturated, expected_count) in [(&[3][..], 1), (&[2, 3], 0)] {
+        let mut harness = Harness::start_fresh(0);
+        harness.deliver_message(1, Body::Batch(build_batch(1, 1, &build_request(0, 0))));
+        harness.advance_time(500);
+        for peer in 1..4 {
+            let progress = Progress {
+                held_sequences: vec![0; 4],
+                is_voting: true,
+                is_saturated: saturated.contains(&peer),
+                ..Progress::default()
+            };
+            harness.deliver_message(peer, Body::Progress(progress));
+        }
+        open_view(&mut harness);
+        assert_eq!(
+            take_proposal(&mut harness).unwrap().batches.len(),
+            expected_count
+        );
+    }
 }
