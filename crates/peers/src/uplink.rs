@@ -75,12 +75,16 @@ impl<P: Ord> UplinkController<P> {
 
     /// Returns the bytes a second that the own lane may send to all recipients together.
     pub fn get_lane_limit(&self) -> u64 {
-        self.bytes_per_second.max(self.limits.min_bytes_per_second)
+        self.bytes_per_second
     }
 
+    /// The lane's minimum rate stays reserved, so responses begin at their own minimum.
     fn get_response_limit(&self) -> u64 {
-        (self.bytes_per_second.saturating_sub(self.lane_rate))
-            .max(self.limits.min_bytes_per_second.div_ceil(2))
+        let min_rate = self.limits.min_bytes_per_second;
+        (self
+            .bytes_per_second
+            .saturating_sub(self.lane_rate.max(min_rate)))
+        .max(min_rate.div_ceil(2))
     }
 
     /// Returns whether the lane has recently used most of its limit.
@@ -154,18 +158,22 @@ impl<P: Ord> UplinkController<P> {
         // No client waits for responses, so they may cause only half of the queue.
         let is_mostly_lane = lane_bytes > response_bytes;
         let has_queue = queue_ms > limits.max_queue_ms >> u32::from(!is_mostly_lane);
-        if !has_queue && sent_rate >= rate - rate / 4 {
-            let divisor = match self.has_caused_queue || is_mostly_lane {
+        let response_limit = self.get_response_limit();
+        let are_responses_limited = 4 * response_bytes * 1_000 / duration_ms >= 3 * response_limit;
+        if !has_queue && self.is_lane_limited() {
+            self.bytes_per_second = rate.saturating_add(rate.div_ceil(INCREASE_DIVISOR));
+        } else if !has_queue && are_responses_limited {
+            let divisor = match self.has_caused_queue {
                 true => INCREASE_DIVISOR,
                 false => FIRST_INCREASE_DIVISOR,
             };
-            self.bytes_per_second = rate.saturating_add(rate.div_ceil(divisor));
-        } else if has_queue && sent_rate >= limits.min_bytes_per_second.min(rate / 2) {
+            self.bytes_per_second = rate.saturating_add(response_limit.div_ceil(divisor));
+        } else if has_queue && sent_rate >= limits.min_bytes_per_second / 2 {
             // The link needs `queue_ms` longer for these bytes than they took to be sent. The queue of
             // a link that is hardly in use has another cause.
             self.bytes_per_second = rate
                 .min(sent_bytes * 1_000 / (duration_ms + queue_ms))
-                .max(limits.min_bytes_per_second.div_ceil(2));
+                .max(limits.min_bytes_per_second);
             self.has_caused_queue = true;
         }
     }
@@ -220,12 +228,12 @@ mod tests {
     }
 
     #[test]
-    fn use_most_of_the_link_in_equal_shares_with_a_short_queue() {
+    fn use_most_of_the_link_in_equal_shares_without_exceeding_it() {
         for (peer_count, link_rate) in [(1, 25_000_000), (34, 25_000_000), (1, 125_000_000)] {
             let (_, rates) = measure_rates(0, peer_count, link_rate);
             let total_rate: usize = rates.iter().sum();
             assert!(
-                total_rate >= link_rate * 3 / 4,
+                (link_rate / 2..=link_rate).contains(&total_rate),
                 "{peer_count} peers: {total_rate} of {link_rate} bytes a second"
             );
             assert!((rates.iter()).all(|rate| *rate >= total_rate / peer_count * 9 / 10));

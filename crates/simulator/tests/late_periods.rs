@@ -78,7 +78,7 @@ fn sign_on_time_with_a_tenth_of_a_core() {
 
 #[test]
 fn keep_leader_and_latency_while_faulty_peers_flood_it_with_requests() {
-    for seed in 0..2 {
+    for seed in 0..5 {
         let report = run_case("request-flood", 16, |test| {
             (test.seed, test.load_ms) = (seed, 10_000)
         });
