@@ -100,7 +100,7 @@ fn load_every_extension_of_a_random_workload_across_restarts() {
 fn patch_no_snapshot_of_another_chain() {
     let mut harness = create_operator();
     let mut fork = harness.restart();
-    change_receipts(&mut fork, 0);
+    fork.submit_operations(0, vec![build_transfer(40_008, 0, 1)]);
     fork.write_snapshot();
     harness.execute_block(&[]);
     harness.write_snapshot();
@@ -110,7 +110,8 @@ fn patch_no_snapshot_of_another_chain() {
     assert_eq!(name, read_files(&harness.disk)[0].0);
     let file = harness.disk.data.create_file(&name).unwrap();
     file.append(&bytes).unwrap();
-    harness.submit_operations(0, vec![build_transfer(16, 0, 1)]);
+    // Reading back a patched chunk would rewrite only the one in which the fork differs.
+    change_receipts(&mut harness, 0);
     let length = write_extension(&mut harness, 1_000).unwrap();
     assert!(length > 4 * RECEIPT_COUNT as usize, "{length}");
 }
