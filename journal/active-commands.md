@@ -1,0 +1,69 @@
+# Commands that follow the active receipts
+
+**Problem.** `export` and a clerk's first `issue` read every receipt that a site ever had. Concurrent clerks waited for a
+checkpoint after each serial conflict. A portfolio stopped at 500,000 receipts and took gigabytes before that.
+
+All figures are of four operators on loopback, a release build without LTO, and 32 cores that other jobs kept at a load average of 30 to 125.
+"0.2.0" is that release's command against the same operators.
+
+## Export
+
+An index of active receipts by site would cost 4 bytes each. Active records are all in memory anyway, so the operator scans them and
+returns 65,536 ids a page. The members agree on the list. The client also requires that the proved quantities add up to the site's
+proved totals, which every omission breaks, so completeness needs no honest operator.
+
+## Issue
+
+The ledger does not know receipt numbers, and absence has no proof ([import.md](import.md)).
+
+| Option | Verdict |
+|---|---|
+| Verify all terms, as `import` does | Linear in the site's history: 114 s at 3.7 million. It remains the fallback. |
+| Operators scan the site's terms for each call | Rejected by estimate: 2 GB at each of 34 operators. |
+| An index in memory | Rejected by estimate: at least 3 GB at 800 million. |
+| An index on disk, and `f + 1` signed answers | Chosen. 12 bytes a receipt; a lookup reads only its site's runs. It rests on the fault limit, where `import` does not. |
+
+The query names the size of the terms tree in a verified state, so all honest answers are equal, and it returns the next serial there.
+After a conflict that state comes from a block proof without receipts. The site's limits come from the latest checkpoint. Any problem
+sends the command to a current one, so a stale limit never refuses a ticket.
+
+| Retired, beside 500,000 active | `export`, s | The same, 0.2.0 | First `issue`, s | The same, 0.2.0 |
+|---|---|---|---|---|
+| 0 | 11.3, 12.3 | 12.2, 11.2 | 0.44, 0.32 | 14.8, 12.5 |
+| 800,000 | 9.4, 11.1 | 25.0, 31.5 | 0.49, 0.49 | 30.9, 31.5 |
+| 3.2 million | 21.2 at a load average near 100, 10.9 | failed | 0.66, 0.44 | 114 |
+
+With generated receipts, whose retired ones are on disk, 500,000 active ones took 7.0, 5.9 and 6.9 s alone, and 10.4, 6.2 and 6.5 s among 20 million.
+
+### Five clerks
+
+The wrong guess was that block proofs would be enough. Five simultaneous tickets then took at most 1.3 s, but only one request gets each
+serial, so clerks who do not pause draw lots every 0.2 s. A simulation of that predicted 10% of tickets over 2 s. It also showed that a delay
+only after a conflict starves some clerks or leaves the tail, because newcomers never yield. So while the site is issuing, a ticket waits 30% of the time that it lacks to
+an age of 900 ms, and starts again if another is issued meanwhile. The oldest then goes first.
+
+| 50 tickets a run, alternately | Median, s | Maximum, s | Over 2 s | Tickets a second | One clerk in a loop, s |
+|---|---|---|---|---|---|
+| No delay | 0.49, 0.70, 0.61 | 6.25, 4.10, 4.69 | 4, 5, 4 | 5.2 to 5.7 | 0.1 to 0.6 |
+| Oldest first | 1.19, 1.10, 1.11 | 1.88, 1.61, 1.70 | 0 | 4.0 to 4.3 | 0.4 to 0.6 |
+| The same with 3.2 million retired | 1.20, 1.20, 1.28 | 1.74, 1.79, 1.80 | 0 | 3.8 to 4.0 | 0.4 to 0.6 |
+| 0.2.0, 20 tickets a run | 6 to 8 | 26 to 34 | all | | |
+
+A site still issues one ticket for each acknowledgment. With one of 0.45 s, the simulation gives five such clerks 2.6 s at the median and 4.8 s at p99.
+Only a rule of execution that checks numbers would remove that.
+
+## Portfolios
+
+The ids come in pages, a tally replaces the list of receipts, and the commands keep the pages in a temporary file. The strict parser
+built two JSON trees of each document; it now skips them if the text equals its own output. One run each:
+
+| | 499,000 receipts, 639 MB | The same, 0.2.0 | 2 million with 64 bytes of terms, 677 MB |
+|---|---|---|---|
+| `holdings --output` | 15.9 s, 45 MB | 18.8 s, 2,175 MB | 29 s, 51 MB |
+| `verify` | 8.9 s, 30 MB | 11.5 s, 3,683 MB | 12 s, 30 MB |
+| `stream_portfolio`, Python | 59 s, 146 MB | | |
+| `streamPortfolio`, JavaScript | 53 s, 335 MB | | |
+
+The 64 s for which operators keep a state are now the limit. The packages spend 40 s of CPU time on those 499,000, and neither profile has a peak.
+
+A page of holdings without a period waited for a block that is dated 500 ms ahead. Only the first page needs that: it took 627 ms, and the next two 1.4 and 3.0 ms.
