@@ -16,6 +16,8 @@ enum Phase {
     /// The lock has passed its deadline.
     Unlocked,
     Withdrawn,
+    /// The withdrawal has passed its deadline. A reset of block time can return to before it.
+    Removed,
     Committed,
 }
 
@@ -105,6 +107,13 @@ impl DealModel {
         });
         for deal in Vec::from_iter(ended.map(|(deal, _)| deal.clone())) {
             self.set_phase(holdings, block.height, &deal, Phase::Unlocked);
+        }
+        for (deal, phases) in self.deals.values_mut() {
+            if matches!(phases.last(), Some((_, Phase::Withdrawn)))
+                && deal.deadline_ms <= block.timestamp_ms
+            {
+                phases.push((block.height, Phase::Removed));
+            }
         }
         self.exclusions.extend(exclusion);
     }
