@@ -90,8 +90,21 @@ excess fills such a queue, so that every served read is late too.
 |---|---|
 | Refuse every excess at once | Rejected for the reason above: a flood then costs a full call for each refusal. |
 | A larger minimum rate | Rejected: it is about a tenth of the CPU time, and writers have as much again. The queue would still fill, at a higher load. |
-| Refuse only on a saturated machine | Rejected: a stalled disk leaves the cores idle. |
-| **Refuse after 200 ms, or at once when that is certain, within a rate of refusals that addresses share** | Chosen. A flood uses up its share of that rate and is then delayed as before. |
+| Refuse after 200 ms, or at once when that is certain, within a rate of refusals that addresses share | Built first, and measured below. A flood uses up its share of that rate and is then delayed as before. |
+| **The same, but in the budget's queue only while the rate is at its minimum** | Chosen. The wait for a thread is always limited, because a stalled disk leaves the cores idle. |
 
 Each proof adds 2 ms to the limit, so that the pages of a download can queue. In simulated time, with 20% more calls
 than a saturated core admits, every call now ends within 202 ms and the served rate is unchanged.
+
+**Wrong guess.** The condition first seemed needless. Four operators of 2 cores took 30,000 transfers a second on an idle
+machine, while four mirrors served 50,000 block proofs a second, ten times these operators' share. All clients had one address.
+
+| p99 in s, three or six runs | Acknowledgment | Submit to block proof |
+|---|---|---|
+| No reads through mirrors | 0.40 to 0.41 | 0.41 to 0.42 |
+| No early refusals, and slower signatures | 0.45 to 0.48 | 0.48 to 0.51 |
+| Early refusals at any load | **1.0 to 1.4** | 1.0 to 1.4 |
+| The same, once a refused nonce read no longer paused the client's writes | 0.41 to 0.42 | **1.1 to 5.4** |
+
+A refusal stops a client's calls of that kind to that operator for a second. That helps if the operator is worse than the
+others. Here all had the same short queue, and all refused.

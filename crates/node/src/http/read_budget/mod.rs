@@ -1,7 +1,7 @@
 //! One budget for all calls to an operator except submissions, so that reads never slow writes.
 //!
-//! Costs are in proofs. A read that cannot start soon is refused, so that its client asks another
-//! operator. A refusal costs about as much as a small answer and invites the next call, so refusals
+//! Costs are in proofs. A saturated operator refuses a read that cannot start soon, so that its client
+//! asks another. A refusal costs about as much as a small answer and invites the next call, so refusals
 //! have a rate too, beyond which reads wait. See `journal/read-path.md`.
 //!
 //! A handler calls [`charge_read`] before it does its work. If it never does, its response waits
@@ -176,11 +176,14 @@ impl Call {
         }
         let (start_signal, receiver) = oneshot::channel();
         let read = QueuedRead { cost, start_signal };
-        let min_delay = {
+        let (min_delay, is_saturated) = {
             let (rate, queue) = &mut *self.budget.state.lock();
-            rate.compute_duration(queue.push_read(class, self.address.0, read))
+            let preceding_cost = queue.push_read(class, self.address.0, read);
+            (rate.compute_duration(preceding_cost), rate.is_saturated)
         };
         self.budget.has_queued_read.notify_one();
+        // A queue that reads alone cause is as long at other operators, so waiting is quicker.
+        let is_refusable = is_refusable && is_saturated;
         let max_delay = Some(self.get_max_start_delay()).filter(|delay| *delay >= min_delay);
         let Query(WaitQuery { wait_ms }) = Query::try_from_uri(&self.uri).unwrap_or_default();
         let timeout = limit_wait(wait_ms).max(QUEUE_TIMEOUT);

@@ -70,6 +70,8 @@ pub struct ReadRate {
     cpu_count: f64,
     read_cpu_times: CpuTimeReader,
     rate: f64,
+    /// Whether the last sample found no spare CPU time even at the minimum rate.
+    pub is_saturated: bool,
     /// Negative after a read that cost more than the balance.
     balance: f64,
     writer_balance: f64,
@@ -84,6 +86,7 @@ impl ReadRate {
         Self {
             cpu_count,
             rate: MIN_RATE_PER_CORE * cpu_count,
+            is_saturated: false,
             balance: MIN_RATE_PER_CORE * cpu_count,
             writer_balance: WRITER_BURST_PER_CORE * cpu_count,
             refilled_at: now,
@@ -146,5 +149,6 @@ impl ReadRate {
             MIN_RATE_PER_CORE * self.cpu_count,
             MAX_RATE_PER_CORE * self.cpu_count,
         );
+        self.is_saturated = spare_cores < 0.0 && self.rate <= MIN_RATE_PER_CORE * self.cpu_count;
     }
 }

@@ -124,6 +124,8 @@ async fn serve_minimum_rate_promptly_and_refuse_moderate_excess_at_once() {
 #[tokio::test(start_paused = true)]
 async fn bound_refusals_of_a_flood_and_keep_some_for_other_addresses() {
     let server = create_refusing_server(1.0, create_refusal_rate(1));
+    // The server finds its saturation in its first sample.
+    sleep(Duration::from_secs(1)).await;
     let flood = Vec::from_iter((0..3_000).map(|_| start_call(&server, 1, "/batch")));
     sleep(Duration::from_millis(1)).await;
     let ended_count = flood.iter().filter(|call| call.is_finished()).count();
@@ -141,6 +143,19 @@ async fn bound_refusals_of_a_flood_and_keep_some_for_other_addresses() {
         "{results:?}"
     );
     assert_eq!(results[19], (StatusCode::TOO_MANY_REQUESTS, Duration::ZERO));
+}
+
+#[tokio::test(start_paused = true)]
+async fn queue_reads_without_a_refusal_while_only_reads_load_the_core() {
+    let server = create_refusing_server(0.2, create_refusal_rate(1));
+    let mut calls = Vec::new();
+    for _ in 0..5 {
+        calls.extend((0..1_200).map(|_| start_call(&server, 1, "/proof")));
+        sleep(Duration::from_secs(1)).await;
+    }
+    let results = Vec::from_iter(join_all(calls).await.into_iter().map(Result::unwrap));
+    assert!(results.iter().all(|(status, _)| *status == 200));
+    assert!(results.iter().any(|(_, latency)| latency.as_secs() >= 1));
 }
 
 #[tokio::test(start_paused = true)]
