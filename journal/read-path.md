@@ -104,7 +104,9 @@ machine, while four mirrors served 50,000 block proofs a second, ten times these
 | No reads through mirrors | 0.40 to 0.41 | 0.41 to 0.42 |
 | No early refusals, and slower signatures | 0.45 to 0.48 | 0.48 to 0.51 |
 | Early refusals at any load | **1.0 to 1.4** | 1.0 to 1.4 |
-| The same, once a refused nonce read no longer paused the client's writes | 0.41 to 0.42 | **1.1 to 5.4** |
+| The same, once a refused nonce read no longer paused the client's writes | 0.41 to 0.42 | 0.5 to **5.4** |
+| Early refusals only at the minimum rate | 0.41 | 0.42 to 0.44 |
 
 A refusal stops a client's calls of that kind to that operator for a second. That helps if the operator is worse than the
-others. Here all had the same short queue, and all refused.
+others. Here all had the same short queue, and all refused. In the last row, all proofs through the mirrors were served
+too, at a p99 of 0.6 to 0.8 s. No run on real processes has shown the gain of early refusals on a saturated operator.
