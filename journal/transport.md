@@ -137,6 +137,9 @@ A socket that had started with BBR stayed paced after a change to CUBIC, so a co
 machine's default was BBR and could not be changed, so **the unpaced case was not measured there**, and neither was the gain
 of omitting copies. `TCP_QUICKACK` changed nothing, and `SO_RCVLOWAT` caused more acknowledgments.
 
+On 100 machines, a later build with both changes received 15,900 segments a second at the median and 24,800 at the leader,
+and 17,100 at 75,000 transfers a second, against 23,000 at 60,000 before. The machines and other code differed too.
+
 The first loss costs little because a lane is a probe with 40 packets a second, and losses to four peers enable all copies.
 By calculation, copies are off only below a loss rate of about 0.003%. Real machines retransmitted 10 segments a second
 without loss, mostly probes to paused hosts, so a retransmission counts only if the peer reports no duplicate.
