@@ -69,10 +69,11 @@ impl DeadlineBudget {
         let round_ms = peak_ms.unwrap_or(0) + measured.write_ms;
         // What a term does not allow for counts twice: load also delays verification.
         let term_round_ms = timing.timeout_ms * TERM_PERCENT / (100 * ROUNDS_UNTIL_COMMIT);
+        // Slack would only delay the backoff on a network that is too slow for the configured timeout.
+        let needs_backoff = median_ms > Some(max_ms) || timeout_ms > timing.timeout_ms;
         Self {
             timeout_ms,
-            // The backoff covers a network that is measurably too slow.
-            slow_view_count: slow_view_count * u64::from(median_ms <= Some(max_ms)),
+            slow_view_count: slow_view_count * u64::from(!needs_backoff),
             configured_timeout_ms: timing.timeout_ms,
             round_ms: timing.round_ms,
             backoff_term_ms: timing.backoff_term_ms,
