@@ -25,12 +25,16 @@ combines four times as many blocks. It also overcharges catch-up, whose byte lim
 
 ## The late period
 
-Its cause is not established: a further real run of 9008 had none. The simulator gave two, of 3.9 and 3.1 s.
+It recurred on real machines at `3bc731b5`, with traces. One honest machine lost 70 to 80% of its CPU time and executed 10 s behind. The
+faulty members voted, so no round waited for it, but withheld their shares, so every signature did. The lag reached 7.8 s. None of the
+changes below cures that: refusing clients frees too little on such a machine. The simulator's freezes are too short to show it.
+
+The simulator gave two other late periods, of 3.9 and 3.1 s.
 
 - Three faulty leaders followed each other at the change of faults in 9008.
 - In seed 2, two honest successors were replaced while restarted peers filled their links.
 
-It also showed what the real run suggests. An equivocating leader leaves half of the honest members out, which then follow by
+It also showed that an equivocating leader leaves half of the honest members out, which then follow by
 catch-up, and every signature waits for them once the faulty members withhold their shares.
 
 ## Each change
@@ -83,3 +87,7 @@ Submit to block proof on hardware C. 201 and 9008 were used for tuning, and seed
 The required 3 s is missed in six new seeds of ten. Four of them have invalid votes, and the other two rebuilds beside a flood.
 Without further faults, invalid votes cost no more than withheld ones (1.4 and 1.5 s against 1.6 and 1.8 at p99), so the likely cause is
 that exactly a quorum votes during a burst: each of the three steps to a signature waits for a machine that freezes. Early shares would remove one step.
+
+On 100 real machines at `3bc731b5`, which lacks the slack, the block proof took 1.26/2.24 s in 201, with a lag of 1.6 s, and 11.2 s at p99
+in 9008. In 9008 the wait for the proposal fell from 560 to 364 ms at the median, but each round grew from 100 to 175 ms. The median at the
+operator thus fell only from 1.37 to 1.27 s, far less than simulated. The two runs had different machines and also differ by other changes.
