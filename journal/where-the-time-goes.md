@@ -80,3 +80,50 @@ machine had; the other gave a machine with a slow disk too little time to restor
 
 The simulator says that holding batches by the excess of slow rounds, fetching from near peers and three combiners halve the scenarios' latency, and that
 flow control now follows the capacity. Cures that worked in a model have failed on these machines before. Block proofs, packed snapshots and the capacity have not run at full size either.
+
+## After the first changes (3bc731b5)
+
+Other machines of the same kind, all with IFMA. This commit has block proofs, near fetches, the measured hold, three combiners, flow control by the measured
+capacity, and packed snapshots. **The changes were not measured one by one on these machines**, and the healthy leader was central by chance, which alone
+explains about 50 of the 104 ms that the operators gained. Each of their journal entries has the simulator's figure for that change alone.
+
+| | Limit | Healthy, 30,000/s, 40 s | 75,000/s, 25 s | 150,000/s offered, 20 s | Scenario 201 | Scenario 9008 |
+|---|---|---|---|---|---|---|
+| Submission to own batch sent | 0 | 41; 108 | 66; 302 | 154; 426 | 229; 511 | 250; 1,057 |
+| To the proposal | 12 | 66; 146 | 287; 763 | 373; 659 | 268; 730 | 364; 1,822 |
+| To its certificate | 40 | 58; 82 | 194; 206 | 199; 284 | 168; 274 | 180; 391 |
+| To the commit at the leader | 40 | 75; 107 | 143; 206 | 198; 284 | 165; 274 | 173; 391 |
+| To the first block signature | 40 | 71; 129 | 172; 356 | 237; 373 | 175; 416 | 197; 518 |
+| To the signature at the owner | 12 | 13; 45 | 13; 44 | 15; 64 | 23; 76 | 29; 432 |
+| At the operator in all | 144 | 338; 461 | 826; 1,382 | 1,201; 1,584 | 1,050; 1,728 | 1,274; 2,730 |
+| Acknowledgment, median driver | 168 | 411; 597 | 935; 1,687 | 7,546; timeout | 1,040; 1,931 | 1,389; 10,777 |
+| **Submit to block proof**, median driver | 192 | 489; 722 | 1,046; 1,833 | | 1,202; 2,145 | 1,595; 11,008 |
+| The same, worst driver | | 545; **903** | 1,090; **2,083** | | 1,258; **2,236** | 1,682; **11,231** |
+| Its p99.9 and maximum | | 1,124; 1,535 | 2,451; 2,812 | | 4,300; 6,069 | 12,399; 13,700 |
+| Acknowledgment p99; nonce read p99, worst driver | | 714; 716 | 1,809; 1,871 | | 1,998; 2,539 | 11,023; 9,826 |
+| Checkpoint proof p99; maximum lag, worst driver | | 2,661; 460 | 3,314; 613 | timeout; 1,102 | 3,500; 1,610 | 11,871; **7,814** |
+| Committed per second; honest leaders replaced | | 29,821; 0 | 73,720; 0 | 83,884; 0 | 33,115; 0 | 28,739; 1 |
+| Cores computing in the operator; idle; stolen (median) | | 0.81; 1.28; 0.30 | 1.38; 0.82; 0.19 | 1.61; 0.53; 0.22 | 0.98; 0.74; 0.22 | 0.90; 0.84; 0.26 |
+| A share is sent: half; 90%; the last (p50) | | 176; 201; 227 | 387; 462; 463 | 562; 642; 642 | 424; 484; 518 | 453; 539; 587 |
+
+The rates are over the time until the last commit. The overload left 77,274 writes unknown at the timeout of 20 s; no other run had any. After a kill of all
+100, following the run at 75,000/s, the median operator signed after 14.7 s, and four took 23 to 25 s. Resident memory was 4.7 GB.
+
+**Healthy: 2.5 times the limit at the median, and what stands in the way.** The operators' 338 ms are 41 of waiting for the batch, 54 beyond the distance until the
+proposal, 53 beyond it in the two rounds, which the 100 ms pacing of rounds causes in part, and 31 of execution and combining. Another 73 ms are outside the operator: the driver's batching (12), the round trip (24)
+and the drivers' own stolen CPU time. The drivers' medians differ by 51 ms and their p99 by 154 on identical loads. The block proof adds 78 ms: a second round
+trip, and the wait for the next block's signature when that block has already executed.
+
+**At 75,000/s** the rounds last 200 ms by design, because the committed rate is over 60% of `max_requests_per_second`, although the median machine has 0.8 idle cores.
+Signatures take 0.64 cores, or 8.5 µs each with IFMA, and execution 0.35. The p99 is at the 2 s that define the capacity, and 150 s were not run.
+
+**Scenario 9008 failed, and the trace shows the cause of the late periods that had been unexplained.** One honest machine lost 1.6 to 2.4 of its 3 cores to its host,
+and ended 100 blocks behind in execution. Sixteen faulty members voted and reported no delay, but withheld their shares, so nothing slowed the registry and
+the honest operators could not combine a checkpoint. Ten seconds later, at second 54, all of them refused every write at once, until the faults ended at second 60.
+Before that second the median acknowledgment was 1.0 to 2.8 s in each second. Our first guesses were the new overload control and the drivers; the leader's empty blocks and
+the zero submissions at all owners ruled both out. See outrunning-the-slowest-member.md.
+
+**Rounds got longer under faults**, from 110 to 170 ms, because voters now wait for batches that the leader used to wait for. The time before the proposal fell by 200 ms and the rounds
+rose by 130, so the median gained little on real machines, where the simulator had promised half.
+
+Cost of the series: 126 core-hours, of which 15 were lost to a timeout of our scripts, again for one slow disk.
