@@ -11,6 +11,9 @@ use crate::{
     model_deals::{DealTables, decode_extension},
 };
 
+/// The lifetime limit of a site in multiples of its quota. No workload nears the lifetime capacity.
+const MAX_TURNOVERS: u64 = 100;
+
 #[derive(Clone)]
 pub struct Tables {
     pub receipts: Vec<Receipt>,
@@ -307,10 +310,11 @@ impl Tables {
                     self.add_receipt(Receipt {
                         quantity,
                         ..receipt
-                    })?;
+                    });
                 }
-                self.check_parts(&receipt, *quantities.iter().min().unwrap())?;
                 receipt.status = ReceiptStatus::Split;
+                self.receipts[target.id.0 as usize] = receipt;
+                self.check_parts(&receipt, *quantities.iter().min().unwrap())?;
             }
             _ => receipt.status = ReceiptStatus::Cancelled,
         }
@@ -331,9 +335,14 @@ impl Tables {
         let is_small = min_quantity < issue[0].quantity / 32
             && Mass::from_quantity(min_quantity, receipt.unit)
                 < Mass::from_quantity(min_grams, Unit::Gram);
+        let (active_issued_count, active_part_count) = self.count_active_receipts(site.id);
         reject_first([
             (
-                site.receipt_count - issued_count > (quota - issued_count) / 2,
+                active_part_count > quota.saturating_sub(active_issued_count) / 2,
+                QuotaExceeded,
+            ),
+            (
+                site.receipt_count - issued_count > (MAX_TURNOVERS * quota - issued_count) / 2,
                 QuotaExceeded,
             ),
             (issue.len() > 1 + 64 && is_small, QuotaExceeded),
@@ -344,19 +353,38 @@ impl Tables {
         account.0 as usize >= self.accounts.len()
     }
 
-    fn add_receipt(&mut self, receipt: Receipt) -> Result<(), Outcome> {
+    fn add_receipt(&mut self, receipt: Receipt) {
         let id = ReceiptId(self.receipts.len() as u64);
         self.receipts.push(Receipt {
             id,
             version: 0,
             ..receipt
         });
-        let site = &mut self.sites[receipt.site.0 as usize];
-        site.receipt_count += 1;
-        reject_first([(
-            site.receipt_count > site.limits.receipt_quota,
-            QuotaExceeded,
-        )])
+        self.sites[receipt.site.0 as usize].receipt_count += 1;
+    }
+
+    /// Returns the numbers of active issued receipts and of active parts at `site`.
+    fn count_active_receipts(&self, site: SiteId) -> (u64, u64) {
+        let (mut seen_terms, mut counts) = (BTreeSet::new(), (0, 0));
+        for receipt in self.receipts.iter().filter(|receipt| receipt.site == site) {
+            let is_active = u64::from(receipt.status == ReceiptStatus::Active);
+            match seen_terms.insert(receipt.terms_index) {
+                true => counts.0 += is_active,
+                false => counts.1 += is_active,
+            }
+        }
+        counts
+    }
+
+    /// Checks the limits of `site` after an issued receipt has been added.
+    fn check_issued_receipts(&self, site: SiteId) -> Result<(), Outcome> {
+        let (issued_count, part_count) = self.count_active_receipts(site);
+        let site = &self.sites[site.0 as usize];
+        let quota = site.limits.receipt_quota;
+        reject_first([
+            (issued_count + part_count > quota, QuotaExceeded),
+            (site.receipt_count > MAX_TURNOVERS * quota, QuotaExceeded),
+        ])
     }
 
     fn issue_receipt(&mut self, signer: AccountId, issuance: &Issuance) -> Result<(), Outcome> {
@@ -401,7 +429,8 @@ impl Tables {
             commodity,
             unit,
             status,
-        })?;
+        });
+        self.check_issued_receipts(site)?;
         self.recompute_totals(site);
         let after = &mut self.sites[site.0 as usize];
         after.next_serial += 1;

@@ -182,8 +182,9 @@ fn enforce_the_quotas_and_the_exact_capacity_of_a_site() {
         },
         Committed,
     );
-    harness.expect_outcome(8, build_issue(2, 999_998, Unit::Gram), Committed);
-    harness.expect_outcome(8, build_issue(3, 1, Unit::Gram), QuotaExceeded);
+    harness.expect_outcome(8, build_issue(2, 999_997, Unit::Gram), Committed);
+    harness.expect_outcome(8, build_issue(3, 1, Unit::Gram), Committed);
+    harness.expect_outcome(8, build_issue(4, 1, Unit::Gram), QuotaExceeded);
     let total = OutstandingTotal {
         commodity: CommodityId(9),
         unit: Unit::Gram,
