@@ -122,7 +122,7 @@ fn write_segment(directory: &dyn FileSystem, (number, heights, periods): &Segmen
     const INDEX_TAG: u8 = 8;
     let format = FileFormat {
         magic: *b"VDLBKLOG",
-        version: 2,
+        version: 3,
     };
     let mut bytes = [format.encode_header(), encode(&0u64)].concat();
     let mut push_frame = |body: Vec<u8>| {

@@ -309,3 +309,28 @@ fn write_no_payload_with_a_vote_for_logged_batches() {
     disks.lose_power(0);
     assert_eq!(disks.open_log().unwrap().1.voted, [voted]);
 }
+
+#[test]
+fn read_but_never_continue_a_segment_of_version_2() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_log = || {
+        let open_directory = || Arc::new(DiskFileSystem::open(directory.path()).unwrap());
+        BlockLog::open(open_directory(), open_directory(), REGISTRY_ID).unwrap()
+    };
+    let encode_header = |version| {
+        let magic = *b"VDLBKLOG";
+        FileFormat { magic, version }.encode_header()
+    };
+    append_rounds(&mut open_log().0, 1..=5);
+    let path = directory.path().join("log-00000001.active");
+    let (mut bytes, old_header) = (std::fs::read(&path).unwrap(), encode_header(2));
+    bytes[..old_header.len()].copy_from_slice(&old_header);
+    std::fs::write(&path, bytes).unwrap();
+
+    let (mut log, recovered) = open_log();
+    assert!(!recovered.is_damaged);
+    append_rounds(&mut log, 6..=10);
+    check_history(&open_log().0, 1..=8);
+    let next_segment = std::fs::read(directory.path().join("log-00000002.active")).unwrap();
+    assert!(next_segment.starts_with(&encode_header(3)) && !path.exists());
+}

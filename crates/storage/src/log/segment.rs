@@ -23,22 +23,21 @@ use crate::{
 
 pub(super) const FORMAT: FileFormat = FileFormat {
     magic: *b"VDLBKLOG",
-    version: 2,
+    version: 3,
 };
-/// It lacks `Entry::Executed`, so such a segment is read but not continued.
-const FORMAT_V1: FileFormat = FileFormat {
-    version: 1,
-    ..FORMAT
-};
+/// Version 1 lacks `Entry::Executed`, and version 2 the blocks and results of protocol version 4,
+/// so such a segment is read but not continued.
+const OLD_VERSIONS: [u32; 2] = [1, 2];
 /// Offset of the first frame, after the header and the checksummed watermark.
 pub(super) const FRAMES_OFFSET: u32 = HEADER_BYTES as u32 + 8;
 const TRAILER_BYTES: u64 = 4;
 
 /// Checks the header of the segment `name` that starts with `bytes`, and returns its version.
 pub(super) fn check_header(name: &str, bytes: &[u8]) -> StorageResult<u32> {
-    let check_format =
-        |format: FileFormat| format.check_header(name, bytes).map(|()| format.version);
-    check_format(FORMAT_V1).or_else(|_| check_format(FORMAT))
+    match FORMAT.check_header(name, bytes) {
+        Err(StorageError::Version { actual, .. }) if OLD_VERSIONS.contains(&actual) => Ok(actual),
+        result => result.map(|()| FORMAT.version),
+    }
 }
 
 fn encode_watermark(length: u32) -> Vec<u8> {
