@@ -32,9 +32,14 @@ const key = { deal: vidalia.computeDealId(deal) };
 const proof = await client.fetchSystemProof(key);
 const [lock] = vidalia.findSystemRecord(proof, key).deal.state.locked;
 const { receipt } = await client.fetchProof({ receipt: lock.held_receipts[0] });
+const batch = await client.fetchBatchProof([receipt.id]);
+const free = await client.fetchBatchProof([800 + seller.account]);
+const suspended = structuredClone(free);
+suspended.pages[0].sites[0].limits.is_active = false;
 const verify = (input, other) => findCode(() => client.verifier.verifySystemProof(input, other));
 const codes = [
-  findCode(() => vidalia.checkUnencumbered(receipt, seller.account)),
+  ...[free, suspended, batch, receipt].map((input) =>
+    findCode(() => vidalia.checkUnencumbered(input, seller.account))),
   verify(proof, { authority: bank.account }),
   verify({ ...proof, inclusion: null }, key),
 ];
@@ -73,10 +78,16 @@ with vidalia.Client(registry) as client:
     proof = client.fetch_system_proof(key)
     [lock] = proof.find_record(key).state.value
     receipt = client.fetch_proof(receipt=lock.held_receipts[0]).receipt
+    batch = client.fetch_batch_proof([receipt.id])
+    free = client.fetch_batch_proof([800 + seller.account])
+    [page], replace = free.pages, dataclasses.replace
+    site = replace(page.sites[0], limits=replace(page.sites[0].limits, is_active=False))
+    suspended = replace(free, pages=(replace(page, sites=(site,)),))
     verify = client.verifier.verify_system_proof
     emptied = dataclasses.replace(proof, inclusion=None)
     codes = [
-        find_code(vidalia.check_unencumbered, receipt, seller.account),
+        *(find_code(vidalia.check_unencumbered, value, seller.account)
+          for value in [free, suspended, batch, receipt]),
         find_code(verify, vidalia.format_json(proof), bank.account),
         find_code(verify, vidalia.format_json(emptied), key),
     ]
@@ -123,7 +134,8 @@ def test_lock_confirm_and_prove_a_deal(
             source.replace("PATHS", json.dumps(list(map(str, paths))))
         )
     )
-    assert actual["codes"] == ["encumbered", "invalid_path", "invalid_path"]
+    sale_codes = ["valid", "site_inactive", "encumbered", "malformed"]
+    assert actual["codes"] == [*sale_codes, "invalid_path", "invalid_path"]
     assert (actual["outcome"], actual["record"]) == ("committed", None)
     assert actual["changes"] == [
         ["lock", None, deal_id],

@@ -20,8 +20,9 @@ import {
 } from "./codec.js";
 import { VerifyError, checkEqual } from "./errors.js";
 import { checkAccounts } from "./expectation.js";
-import { FORMAT_VERSION, HASH, PUBLIC_KEY, type Receipt } from "./formats.js";
+import { FORMAT_VERSION, HASH, PUBLIC_KEY } from "./formats.js";
 import { hashParts } from "./merkle.js";
+import { type PagedProof, listHoldings } from "./portfolio.js";
 import {
   type AccountSigner,
   OPERATION,
@@ -133,10 +134,23 @@ export async function signDeal(file: DealFile, signer: AccountSigner): Promise<D
   return { ...file, signatures };
 }
 
-/** Checks that `holder` can sell the verified `receipt`: it is active, and neither pledged nor locked. */
-export function checkUnencumbered(receipt: Receipt, holder: number): void {
-  checkAccounts(receipt, { holder: U32.parseValue(holder, "holder") });
-  if (receipt.pledgee !== null) {
-    throw new VerifyError("encumbered", `expected no pledgee, got ${receipt.pledgee}`);
+/**
+ * Throws unless `holder` can sell each receipt of the verified batch or block `proof`: it is active,
+ * neither pledged nor locked, and at a site that is not suspended.
+ */
+export function checkUnencumbered(proof: PagedProof, holder: number): void {
+  U32.parseValue(holder, "holder");
+  const holdings = "pages" in proof ? listHoldings(proof) : [];
+  if (holdings.length === 0) {
+    throwMalformed("proof", "a batch or block proof of at least one receipt");
+  }
+  for (const { receipt, site } of holdings) {
+    checkAccounts(receipt, { holder });
+    if (receipt.pledgee !== null) {
+      throw new VerifyError("encumbered", `expected no pledgee, got ${receipt.pledgee}`);
+    }
+    if (!site.limits.is_active) {
+      throw new VerifyError("site_inactive", `site ${site.id} is suspended`);
+    }
   }
 }

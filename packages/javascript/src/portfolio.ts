@@ -20,7 +20,7 @@ import { checkPath, checkState } from "./statement.js";
 const COUNTS_COMMITMENT_INDEX = 3n;
 
 /** A batch proof or a block proof. */
-type PagedProof = Pick<BatchProof, "state" | "pages">;
+export type PagedProof = Pick<BatchProof, "state" | "pages">;
 
 export interface Holding {
   readonly receipt: Receipt;

@@ -4,6 +4,7 @@ from dataclasses import dataclass, replace
 from hashlib import sha256
 from typing import Annotated, Self
 
+from vidalia.block_proof import BlockProof
 from vidalia.codec import (
     HASH_CODEC,
     U8,
@@ -20,10 +21,11 @@ from vidalia.codec import (
 )
 from vidalia.errors import VerifyError, check_equal
 from vidalia.expectation import OMITTED, check_accounts
-from vidalia.formats import FORMAT_VERSION, Receipt
-from vidalia.history_formats import EncodedOperation, RequestBody
+from vidalia.formats import FORMAT_VERSION
+from vidalia.history_formats import BatchProof, EncodedOperation, RequestBody
 from vidalia.json_text import Variant, format_json
 from vidalia.operations import Extension
+from vidalia.portfolio import list_holdings
 from vidalia.signing import AccountSigner, compute_request_id, sign_request_id
 from vidalia.system_table import Consent, Delegate
 
@@ -152,8 +154,17 @@ def build_reference(text: str) -> Extension:
     return Extension(_REFERENCE + TextCodec().encode_value(TextCodec().parse_value(text, "text")))
 
 
-def check_unencumbered(receipt: Receipt, holder: int) -> None:
-    """Checks that `holder` can sell the verified `receipt`: it is active, and has no pledgee."""
-    check_accounts(receipt, U32_CODEC.parse_value(holder, "holder"), OMITTED)
-    if receipt.pledgee is not None:
-        raise VerifyError("encumbered", f"expected no pledgee, got {receipt.pledgee}")
+def check_unencumbered(proof: BatchProof | BlockProof, holder: int) -> None:
+    """Raises a `VerifyError` unless `holder` can sell each receipt of the verified `proof`.
+
+    Each must be active, have no pledgee, and be at a site that is not suspended.
+    """
+    U32_CODEC.parse_value(holder, "holder")
+    if not isinstance(proof, BatchProof | BlockProof) or not (holdings := list_holdings(proof)):
+        raise_malformed("proof", "a batch or block proof of at least one receipt")
+    for holding in holdings:
+        check_accounts(holding.receipt, holder, OMITTED)
+        if (pledgee := holding.receipt.pledgee) is not None:
+            raise VerifyError("encumbered", f"expected no pledgee, got {pledgee}")
+        if not holding.site.limits.is_active:
+            raise VerifyError("site_inactive", f"site {holding.site.id} is suspended")
