@@ -1,10 +1,15 @@
 //! Changes of an account's keys, after which the former keys have no hidden power.
 
 use vidalia_types::{
-    Account, AccountId, DealState, INHERITED_LOCKS_KEY, InheritedLocks, PublicKey,
+    Account, AccountId, DealState, INHERITED_LOCKS_KEY, InheritedLocks, MAX_ACCOUNT_DEALS,
+    PublicKey,
 };
 
 use crate::{records::AccountRecord, system_table::DealRole, tables::Tables};
+
+/// Most closed deals that an account keeps through a change of keys without `INHERITED_LOCKS_KEY`.
+/// They count against its limits, so more of them could stop the new owner's withdrawals.
+const MAX_INHERITED_CLOSURES: usize = MAX_ACCOUNT_DEALS / 4;
 
 impl Tables {
     /// Returns account `id` with its true recovery key, which its leaf may hide.
@@ -22,8 +27,8 @@ impl Tables {
         (self.accounts).set_record(id.0 as usize, AccountRecord::new(key, recovery));
     }
 
-    /// Ends a request that has set both keys of account `id`. It deletes the delegates. Locks must
-    /// survive, so the leaf shows `INHERITED_LOCKS_KEY` until the last of them ends.
+    /// Ends a request that has set both keys of account `id`. It deletes the delegates. Deals must
+    /// survive, so the leaf shows `INHERITED_LOCKS_KEY` while `has_inherited_deals` holds.
     pub(crate) fn finish_key_change(&mut self, id: AccountId) {
         let Some(account) = self.get_account(id) else {
             return;
@@ -38,7 +43,7 @@ impl Tables {
             }
             table.store_deal(record);
         }
-        let (has_locks, recovery_key) = (self.has_inherited_locks(id), account.recovery_key);
+        let (has_locks, recovery_key) = (self.has_inherited_deals(id), account.recovery_key);
         self.extensions.table.edit_authority(id, |authority| {
             authority.delegates.clear();
             authority.inherited_locks = has_locks.then_some(InheritedLocks { recovery_key });
@@ -48,10 +53,12 @@ impl Tables {
         }
     }
 
-    /// Shows the recovery key of account `id` again if its last inherited lock has ended.
+    /// Shows the recovery key of account `id` again unless `has_inherited_deals` still holds.
     pub(crate) fn restore_recovery_key(&mut self, id: AccountId) {
-        if let Some(account) = self.get_signer_account(id)
-            && !self.has_inherited_locks(id)
+        let authority = self.extensions.table.find_authority(id);
+        if authority.is_some_and(|authority| authority.inherited_locks.is_some())
+            && let Some(account) = self.get_signer_account(id)
+            && !self.has_inherited_deals(id)
         {
             (self.extensions.table)
                 .edit_authority(id, |authority| authority.inherited_locks = None);
@@ -59,8 +66,10 @@ impl Tables {
         }
     }
 
-    fn has_inherited_locks(&self, id: AccountId) -> bool {
-        let mut deals = (self.extensions.table).iterate_deals(id, DealRole::InheritedLock);
-        deals.next().is_some()
+    /// Returns whether account `id` has an inherited lock, or over `MAX_INHERITED_CLOSURES` closed deals.
+    fn has_inherited_deals(&self, id: AccountId) -> bool {
+        let iterate_deals = |role| self.extensions.table.iterate_deals(id, role);
+        iterate_deals(DealRole::InheritedLock).next().is_some()
+            || (iterate_deals(DealRole::Closure).nth(MAX_INHERITED_CLOSURES)).is_some()
     }
 }

@@ -12,6 +12,10 @@ use crate::{
     system_table::DealRole, tables::Tables,
 };
 
+/// The limit of an account's closed deals for each record that a delegate can cause. The rest of
+/// `MAX_ACCOUNT_DEALS` is reserved for withdrawals under the account's own key.
+const MAX_DELEGATED_CLOSURES: usize = MAX_ACCOUNT_DEALS / 2;
+
 /// A leg of a deal, with what its authorization and its result need.
 struct PreparedLeg<'a> {
     leg: &'a Leg,
@@ -45,7 +49,8 @@ impl Tables {
         self.apply_legs(&open, true)?;
         if !self.is_outdated(open.deal) {
             let account = open.deal.legs[0].account;
-            self.close_deal((open.id, open.deal), account, DealState::Committed(account))?;
+            let state = DealState::Committed(account);
+            self.close_deal((open.id, open.deal), account, state, MAX_DELEGATED_CLOSURES)?;
         }
         (self.extensions).push_derived_result(LEDGER_ACCOUNT, Cause::Commit(open.id), Vec::new());
         Ok(())
@@ -87,14 +92,13 @@ impl Tables {
         check_form(deal)?;
         let (id, now_ms) = (deal.compute_id(), self.extensions.timestamp_ms);
         let step_index = find_first_step(deal, signer).ok_or((0, Outcome::InvalidOperation))?;
-        let is_permitted = self.find_delegate(signer, key).is_none_or(|state| {
+        let delegate = self.find_delegate(signer, key).map(|state| &state.delegate);
+        let max_closures = delegate.map_or(MAX_ACCOUNT_DEALS, |_| MAX_DELEGATED_CLOSURES);
+        let is_permitted = delegate.is_none_or(|delegate| {
             let mut legs = deal.legs.iter().filter(|leg| leg.account == signer);
-            legs.any(|leg| {
-                state
-                    .delegate
-                    .find_forbidden_operation(&leg.operations)
-                    .is_none()
-            })
+            // A buyer may have paid against the locks, so one of several approvers cannot end them.
+            (delegate.approvals == 1 || self.get_locks(id).is_empty())
+                && legs.any(|leg| delegate.find_forbidden_operation(&leg.operations).is_none())
         });
         require(is_permitted, (step_index, Outcome::WrongKey))?;
         require(
@@ -114,7 +118,12 @@ impl Tables {
             (step_index, Outcome::Pledged),
         )?;
         self.end_deal(id);
-        self.close_deal((id, deal), signer, DealState::Withdrawn(signer))
+        self.close_deal(
+            (id, deal),
+            signer,
+            DealState::Withdrawn(signer),
+            max_closures,
+        )
     }
 
     fn open_deal<'a>(&self, signed: &'a SignedDeal) -> Result<OpenDeal<'a>, Rejection> {
@@ -192,16 +201,17 @@ impl Tables {
             .any(|lock| lock.account == account)
     }
 
-    /// Records `state` until the deadline, within the limit of `account`.
+    /// Records `state` until the deadline, if `account` has fewer than `max_closures` such records.
     fn close_deal(
         &mut self,
         (id, deal): (DealId, &Deal),
         account: AccountId,
         state: DealState,
+        max_closures: usize,
     ) -> Result<(), Rejection> {
         let table = &mut self.extensions.table;
         require(
-            table.iterate_deals(account, DealRole::Closure).count() < MAX_ACCOUNT_DEALS,
+            table.iterate_deals(account, DealRole::Closure).count() < max_closures,
             (
                 find_first_step(deal, account).unwrap_or(0),
                 Outcome::QuotaExceeded,

@@ -92,9 +92,13 @@ impl Tables {
 
     /// Removes the record of deal `id`, frees the receipts of its locks, and returns those locks.
     pub(crate) fn end_deal(&mut self, id: DealId) -> Vec<DealLock> {
-        let record = self.extensions.table.take_deal(id);
-        let Some(DealState::Locked(locks)) = record.map(|record| record.state) else {
-            return Vec::new();
+        let locks = match (self.extensions.table.take_deal(id)).map(|record| record.state) {
+            Some(DealState::Locked(locks)) => locks,
+            Some(DealState::Withdrawn(account) | DealState::Committed(account)) => {
+                self.restore_recovery_key(account);
+                return Vec::new();
+            }
+            None => return Vec::new(),
         };
         let held_receipts = locks.iter().flat_map(|lock| &lock.held_receipts);
         // Only an unverified snapshot, which the root then refutes, can make a release fail.

@@ -22,7 +22,8 @@ use crate::{
 const SITE_WARNING: &str = "NOT A COLLATERAL CHECK: this proof does not show whether the site is \
     suspended; use `vidalia collateral`";
 
-const SALE_WARNING: &str = "this proof does not show whether the site is suspended; a proof of `vidalia prove --block` does";
+const SALE_WARNING: &str = "SITE NOT CHECKED: this proof does not show whether the site is \
+    suspended; use `vidalia prove --block`";
 
 /// `content` as of a checkpoint.
 #[derive(Debug, Serialize)]
@@ -268,6 +269,9 @@ pub struct DocumentReport<'a> {
     /// Set if the claim names a pledgee. It is false if the document does not include the site.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub collateral_verified: Option<bool>,
+    /// The same for a claim that the receipt is unencumbered.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub site_verified: Option<bool>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub warning: Option<&'static str>,
 }
@@ -283,6 +287,7 @@ impl<'a> DocumentReport<'a> {
             kind,
             content: DocumentContent::new(document, claim)?,
             collateral_verified,
+            site_verified: claim.is_unencumbered.then_some(has_site),
             warning: warning.filter(|_| !has_site),
         })
     }

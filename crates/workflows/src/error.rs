@@ -49,7 +49,7 @@ pub enum WorkflowError {
     #[error("key {key} is not a delegate of account {account}")]
     NotDelegate { account: AccountId, key: PublicKey },
     #[error(
-        "account {0} has locked deals from before its last change of keys, which can still commit; bind the key after their deadlines"
+        "account {0} has locked deals, or many withdrawals, from before its last change of keys; bind the key after their deadlines"
     )]
     InheritedLocks(AccountId),
     /// Arguments that no state of the registry makes valid.

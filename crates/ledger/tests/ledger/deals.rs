@@ -78,6 +78,17 @@ impl Harness {
         self.submit_extension(account, Extension::WithdrawDeal(deal.clone()))
     }
 
+    fn add_confirming_delegate(&mut self, account: u32, key: PublicKey, approvals: u8) {
+        let addition = Extension::AddDelegate(Delegate {
+            key,
+            operations: vec![Permission::Confirm],
+            approvals,
+            max_daily_grams: Some(0),
+            expires_at_ms: None,
+        });
+        assert_eq!(self.submit_extension(account, addition), (0, Committed));
+    }
+
     fn get_parties(&self, id: u64) -> (u32, Option<u32>) {
         let receipt = self.get_receipt(id);
         (receipt.holder.0, receipt.pledgee.map(|pledgee| pledgee.0))
@@ -378,6 +389,70 @@ fn bound_the_locks_and_the_withdrawals_of_each_account() {
     harness.now_ms += HOUR_MS;
     harness.execute_block(&[]);
     assert_eq!(harness.ledger.get_summary().system.size, 4);
+}
+
+#[test]
+fn keep_locks_against_one_of_several_approvers() {
+    let (mut harness, key) = (Harness::new(8), create_key(1));
+    let withdraw_as_delegate = |harness: &mut Harness, deal: &Deal| {
+        let withdrawal = Extension::WithdrawDeal(deal.clone()).to_operation();
+        let request = encode_request(&key, &harness.build_body(3, vec![withdrawal]));
+        harness.execute_request(&request).unwrap().outcome
+    };
+    harness.add_confirming_delegate(3, key, 2);
+    let sale = harness.lock_sale();
+    assert_eq!(withdraw_as_delegate(&mut harness, &sale), WrongKey);
+    assert_eq!(harness.get_parties(1), (1, Some(LEDGER_ACCOUNT.0)));
+    let unlocked = harness.draft_deal(&[], &[(2, &[build_transfer(2, 0, 1)]), (3, &[])]);
+    assert_eq!(withdraw_as_delegate(&mut harness, &unlocked), Committed);
+    harness.add_confirming_delegate(3, key, 1);
+    assert_eq!(withdraw_as_delegate(&mut harness, &sale), Committed);
+}
+
+#[test]
+fn reserve_withdrawals_for_the_key_of_the_account() {
+    let (mut harness, key) = (Harness::new(8), create_key(1));
+    harness.add_confirming_delegate(1, key, 1);
+    let reference = [Extension::Reference(String::new()).to_operation()];
+    for is_withdrawal in [true, false] {
+        let requests = Vec::from_iter((0..MAX_ACCOUNT_DEALS).map(|_| {
+            let deal = harness.draft_deal(&[], &[(1, &reference)]);
+            let extension = match is_withdrawal {
+                true => Extension::WithdrawDeal(deal),
+                false => Extension::SubmitDeal(harness.sign_with_keys(&deal, &[(0, key)])),
+            };
+            encode_request(&key, &harness.build_body(1, vec![extension.to_operation()]))
+        }));
+        let outcomes = harness.execute_block(&requests).outcomes;
+        let swap = harness.draft_swap();
+        assert_eq!(harness.withdraw_deal(&swap, 1), (0, Committed));
+        let expected = [[Some(Committed); 512], [Some(QuotaExceeded); 512]].concat();
+        assert_eq!(outcomes, expected);
+        harness.now_ms += HOUR_MS;
+        harness.execute_block(&[]);
+    }
+}
+
+#[test]
+fn show_no_true_pair_of_keys_while_a_former_owner_occupies_the_withdrawals() {
+    for (count, expected) in [(256, None), (257, Some(INHERITED_LOCKS_KEY))] {
+        let mut harness = Harness::new(8);
+        let requests = Vec::from_iter((0..count).map(|index| {
+            let mut deal = harness.draft_swap();
+            deal.deadline_ms += u64::from(index > 0) * HOUR_MS;
+            harness.build_request(1, vec![Extension::WithdrawDeal(deal).to_operation()])
+        }));
+        harness.execute_block(&requests);
+        harness.expect_outcome(1, build_rotation(create_key(1), None), Committed);
+        let get_recovery_key = |harness: &Harness| {
+            let account = harness.reader.get_account(AccountId(1));
+            account.unwrap().recovery_key
+        };
+        assert_eq!(get_recovery_key(&harness), expected);
+        harness.now_ms += HOUR_MS;
+        harness.execute_block(&[]);
+        assert_eq!(get_recovery_key(&harness), None);
+    }
 }
 
 #[test]

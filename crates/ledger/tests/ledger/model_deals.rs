@@ -551,6 +551,12 @@ impl Tables {
         {
             return Err((step, WrongKey));
         }
+        if let Some(state) = self.system.find_delegate(signer, key)
+            && state.delegate.approvals > 1
+            && !self.system.list_locks(id).is_empty()
+        {
+            return Err((step, WrongKey));
+        }
         reject_first([
             (deal.valid_from_ms > now_ms + 604_860_000, InvalidOperation),
             (deal.deadline_ms <= now_ms, VersionConflict),

@@ -125,7 +125,12 @@ async fn sell_locked_receipt_against_a_confirmation() {
 
     workspace.check_write(3, "deal sign sale", 0);
     workspace.check_write(2, "deal submit sale", 0);
-    workspace.check_receipt(1, "--holder 2 --unencumbered");
+    let claim = "--holder 2 --unencumbered";
+    assert_eq!(workspace.check_receipt(1, claim)["site_verified"], false);
+    let nonce = format!("--receipt 1 --nonce {}", "07".repeat(32));
+    workspace.check_read(&format!("prove {nonce} --block --output block.json"), 0);
+    let verify = format!("verify block.json --group-key {key} {nonce} {claim}");
+    assert_eq!(workspace.check_command(&verify, 0)["site_verified"], true);
     let title = workspace.check_read("title --receipt 1", 0);
     let changes = title["changes"].as_array().unwrap().iter();
     let changes = Value::from_iter(changes.map(|change| {
@@ -191,6 +196,20 @@ async fn end_deals_by_withdrawal_expiry_and_another_trade() {
             expected_status,
         );
     }
+}
+
+#[tokio::test]
+async fn show_a_deal_as_blocked_before_its_validity() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    workspace.prepare_deal("early", "1:transfer:1:2 2:transfer:2:1", &[]);
+    let path = workspace.get_path("early");
+    let mut file: Value = read_json(&path).unwrap();
+    file["deal"]["valid_from_ms"] = json!(file["deal"]["deadline_ms"].as_u64().unwrap() - 1);
+    write_json(&path, &file).unwrap();
+    let review = workspace.check_read("deal show early", 1);
+    assert_eq!(review["status"], "blocked");
+    workspace.check_write(1, "deal sign early", 1);
 }
 
 #[tokio::test]

@@ -332,8 +332,11 @@ pub async fn review_deal(
     let effects = refused_issue.map_or_else(|| compute_effects(deal, locks, holdings), Err);
     let status =
         determine_status(client, file, record, (state.timestamp_ms, effects.is_ok())).await?;
-    let rejection =
-        (effects.as_ref().err().copied()).or(find_refused_step(deal, &signers, !locks.is_empty()));
+    // Nobody may sign a deal that starts ahead, because it may not be withdrawable yet.
+    let is_early = deal.valid_from_ms > state.timestamp_ms.max(client.fetch_time_ms().await);
+    let rejection = (is_early.then_some((0, Outcome::VersionConflict)))
+        .or(effects.as_ref().err().copied())
+        .or(find_refused_step(deal, &signers, !locks.is_empty()));
     let withdrawal = deal.iterate_steps().find(|step| {
         record.is_some_and(|record| record.state == DealState::Withdrawn(step.account))
     });

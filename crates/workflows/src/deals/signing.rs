@@ -47,10 +47,6 @@ pub async fn sign_deal(
             get_variant_name(&review.status)
         )));
     }
-    // A deal that starts far ahead cannot be withdrawn yet.
-    if deal.valid_from_ms > client.fetch_time_ms().await {
-        return Err(RefusedDeal("the deal is not valid yet".to_owned()));
-    }
     let is_permitted = |entry: &LegSignature| {
         let leg = &deal.legs[usize::from(entry.leg_index)];
         let signers = review.signers.get(&leg.account);

@@ -208,10 +208,9 @@ async fn list_delegates(arguments: AccountArguments, output: Output) -> CommandR
     ] {
         lines.extend(is_required.then(|| format!("{kind} to it need its consent")));
     }
-    lines.extend(
-        (authority.inherited_locks)
-            .map(|_| "it has locks from before its last change of keys".to_owned()),
-    );
+    lines.extend((authority.inherited_locks).map(|_| {
+        "it has locks, or many withdrawals, from before its last change of keys".to_owned()
+    }));
     output.print_result(&json!(authority), lines.join("\n"));
     Ok(ExitStatus::Success)
 }
