@@ -14,6 +14,8 @@ A model that wrote none of the code of deals read it, followed `docs/deals.md`, 
 
 The block log had gained blocks and results that release 0.2.0 cannot decode, under that release's format version. Its header exists so that an old program refuses such a file instead of treating it as corrupt, so the log now has version 3.
 
+On a registry founded with `--active-receipts`, `changes` of release 0.2.0 failed on a new field inside `test_state` of `/v1/info`. The field is now at the top level, where that release ignores it.
+
 ## Decisions
 
 **Withdrawals stay through a change of keys.** Deleting them would revive the other parties' signatures on a deal that they have seen withdrawn. Counting them against the former key would let an account grow without bound by rotating. A marker for any withdrawal would fail `bind-key` after ordinary use.
@@ -36,9 +38,11 @@ The block log had gained blocks and results that release 0.2.0 cannot decode, un
 | Lock 253 legs and pad the file to 1,016 signatures, so that the submission is too large | It commits. |
 | As a clerk: act alone or sign twice under two approvals, use a removed approver's signature, exceed the limit or the operations, change keys, delegates or consent | Rejected. |
 | Pledge to an account that requires consent, also in a deal without its signature | Rejected. |
+| Use a warehouse's delegate or signed leg after a quorum has replaced its keys | `wrong_key`. Its lock still commits, and `bind-key` of release 0.2.0 fails until then. |
+| Name a cancelled receipt, in a registry with files of retired receipts | `deal show` says `blocked`, with `receipt_retired`. |
 | Put terminal escapes in a loan reference | `deal show` and `title` print them escaped. |
 | Kill an operator and delete its snapshots while locks exist; kill all four | All four sign again, and the locks hold and then commit. An expired lock has freed its receipt. |
 
 `deal show` says `open` for a deal whose pledge another deal has locked, because no proof is keyed by receipt. It is never `open and locked`, so nobody pays against it.
 
-Only read, not run: the replacement of a site's keys, restarts that declare a loss, and deals on retired receipts whose chunks are pruned.
+Only read, not run: restarts that declare a loss or reset the time.

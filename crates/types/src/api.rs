@@ -146,8 +146,21 @@ pub struct InfoResponse {
     pub group_public_key: Option<BlsPublicKey>,
     /// The generated genesis state of a test registry, with its receipt and account counts.
     pub test_state: Option<TestState>,
+    /// That field of the genesis. Deployed clients refuse it inside `test_state`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub active_receipt_count: Option<u64>,
     /// The operators of the current committee.
     pub operators: Vec<RegistryOperator>,
+}
+
+impl InfoResponse {
+    /// Returns `test_state` as the genesis has it.
+    pub fn get_test_state(&self) -> Option<TestState> {
+        self.test_state.map(|state| TestState {
+            active_receipt_count: self.active_receipt_count,
+            ..state
+        })
+    }
 }
 
 /// The fixed fields of an operator's status. The response has further, diagnostic fields.

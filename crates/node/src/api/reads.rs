@@ -365,12 +365,16 @@ pub async fn get_info(State(api): State<Api>) -> ApiResult<Response> {
         id: Some(member.id),
         ..RegistryOperator::default()
     };
+    let mut test_state = api.genesis.test_state;
+    let active_receipt_count =
+        (test_state.as_mut()).and_then(|state| state.active_receipt_count.take());
     Ok(build_unproved_response(InfoResponse {
         format_version: FORMAT_VERSION,
         name: api.genesis.name.clone(),
         registry_id: api.registry_id,
         group_public_key: governance.get_group_key(),
-        test_state: api.genesis.test_state,
+        test_state,
+        active_receipt_count,
         operators: governance
             .get_committee()
             .members

@@ -149,7 +149,8 @@ pub async fn run_load<F: Future<Output = ()>>(
 
 /// Returns the current state, and the number of generated receipts and accounts.
 async fn fetch_registry_state(client: &Client) -> Result<(StateSummary, RegistrySize)> {
-    let test_state = client.fetch_agreed_json("/v1/info", |info: InfoResponse| info.test_state);
+    let test_state =
+        client.fetch_agreed_json("/v1/info", |info: InfoResponse| info.get_test_state());
     let test_state = (test_state.await.context("cannot reach the registry")?)
         .context("expected a test registry, whose account keys are public")?;
     let size = RegistrySize {

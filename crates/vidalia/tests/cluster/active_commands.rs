@@ -10,7 +10,7 @@ use axum::http::{StatusCode, Uri};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 use vidalia_devnet::ClusterPlan;
-use vidalia_types::{OperatorId, hash_parts, queries::MAX_PAGE_IDS};
+use vidalia_types::{OperatorId, api::InfoResponse, hash_parts, queries::MAX_PAGE_IDS};
 
 use crate::{
     harness::{RECEIPT_COUNT, TestCluster},
@@ -46,6 +46,20 @@ async fn start_proxies(
     )
     .unwrap();
     paths
+}
+
+#[tokio::test]
+async fn state_the_active_count_outside_the_fields_of_release_0_2_0() {
+    let plan = ClusterPlan {
+        active_receipts: Some(20),
+        ..ClusterPlan::default()
+    };
+    let cluster = TestCluster::start_with_plan(plan, |_| {}).await;
+    let json = cluster.get_path(OperatorId(1), "/v1/info").await.json;
+    assert_eq!(json["test_state"].as_object().unwrap().len(), 4);
+    let info: InfoResponse = serde_json::from_value(json).unwrap();
+    let test_state = info.get_test_state().unwrap();
+    assert_eq!(test_state.active_receipt_count, Some(20));
 }
 
 #[tokio::test(flavor = "multi_thread")]
