@@ -15,7 +15,7 @@ from previous_release import (
     run_release_javascript,
     run_release_python,
 )
-from programs import Application, CommandError, run_json_command, verify_in_browser
+from programs import Application, CommandError, JsonObject, run_command, run_json_command, verify_in_browser
 from vidalia import (
     AccountKey,
     Client,
@@ -106,6 +106,47 @@ def test_see_release_although_all_but_one_operator_replay_the_pledge(
         devnet.run_as_account(BANK, "release", "--receipt", receipt)
         with pytest.raises(VerifyError, match=f"expected pledgee {BANK}, got None"):
             client.check_block_collateral([receipt], BANK)
+
+
+def test_refuse_pages_with_a_receipt_before_its_split_and_its_part(
+    devnet: Devnet, applications: dict[str, Application], tmp_path: Path
+) -> None:
+    """The proxies repeat their first answer to each call, so the first page precedes the split."""
+    answers, nonce, ids = dict[tuple[str, bytes], httpx.Response](), os.urandom(32), [*range(744, 1_000)]
+    registry_file = tmp_path / "registry.json"
+
+    def repeat_answer(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
+        return answers.get((path, body)) or answers.setdefault(
+            (path, body), forward_call(http, path, body)
+        )
+
+    def read_in_each_client(registry: JsonObject) -> list[str]:
+        registry_file.write_text(json.dumps(registry))
+        source = f"""
+            import {{ Client }} from "vidalia-client";
+            const client = new Client({json.dumps(registry)});
+            const read = client.fetchBlockProofs({ids}, {{ nonce: "{nonce.hex()}" }});
+            console.log(await read.then(() => "proved", ({{ message }}) => message));
+        """
+        results = [applications["javascript"].run_source(source).strip()]
+        try:
+            with Client(registry) as client:
+                client.fetch_block_proofs(ids, nonce=nonce)
+            results.append("proved")
+        except VerifyError as error:
+            results.append(str(error))
+        options = ["--block", "--nonce", nonce.hex(), "--pledgee", BANK, "--receipt", *ids]
+        with pytest.raises(CommandError) as failure:
+            run_command(devnet.binary, "collateral", "--registry", registry_file, *options)
+        is_proved = "NOT COLLATERAL" in str(failure.value)
+        return [*results, "proved" if is_proved else str(failure.value)]
+
+    with start_proxy(devnet.read_registry(), repeat_answer) as registry:
+        assert read_in_each_client(registry) == 3 * ["proved"]
+        split = devnet.run_as_account(19, "split", "--receipt=819", "--parts=1t")
+        ids.append(split["receipts"][0])
+        for result in read_in_each_client(registry):
+            assert f"receipt {ids[-1]} does not exist" in result
 
 
 @pytest.mark.skipif("VIDALIA_SKIP_BROWSER" in os.environ, reason="it needs Chromium")

@@ -6,7 +6,7 @@ use vidalia_types::{
     api::{ErrorCode, ErrorResponse, MAX_PROOF_RECEIPTS},
     encode,
 };
-use vidalia_verify::{BlockFreshness, BlockProof, MAX_BLOCK_AGE_MS, VerifyError};
+use vidalia_verify::{BlockFreshness, BlockProof, MAX_BLOCK_AGE_MS, VerifyError, check_block_list};
 
 use crate::{
     Client, DownloadWindow, ReadError, SignedRequest, SubmitError,
@@ -150,7 +150,7 @@ impl Client {
     }
 
     /// Like [`Client::prove_block`], for any number of receipts. Each proof has the next
-    /// `api::MAX_PROOF_RECEIPTS` of `ids`, and may be of another block.
+    /// `api::MAX_PROOF_RECEIPTS` of `ids`, and may be of another block. All of `ids` exist in each block.
     pub async fn prove_block_pages(
         &self,
         ids: &[ReceiptId],
@@ -160,7 +160,11 @@ impl Client {
         let reads = (ids.chunks(MAX_PROOF_RECEIPTS))
             .map(|page| window.run_page(self.prove_block(page, query)));
         let reads = stream::iter(Vec::from_iter(reads));
-        reads.buffered(MAX_CONCURRENT_PAGES).try_collect().await
+        let pages: Vec<_> = reads.buffered(MAX_CONCURRENT_PAGES).try_collect().await?;
+        check_block_list(pages.iter().map(|page| &page.proof)).map_err(|error| {
+            ReadError::Refused(ErrorResponse::new(ErrorCode::NotFound, error.to_string()))
+        })?;
+        Ok(pages)
     }
 
     /// Like [`Client::prove_block`], but the proof omits the receipts that do not exist.

@@ -124,6 +124,20 @@ impl BlockProof {
     }
 }
 
+/// Checks that each receipt of the verified `proofs` exists in all of their blocks. Otherwise one
+/// proof could show a receipt as active, and a later one the receipts that have replaced it.
+pub fn check_block_list<'a>(
+    proofs: impl Iterator<Item = &'a BlockProof> + Clone,
+) -> Result<(), VerifyError> {
+    let sizes = proofs.clone().map(|proof| proof.state.receipts.size);
+    let min_size = sizes.min().unwrap_or_default();
+    (proofs.flat_map(BlockProof::iterate_holdings))
+        .find(|holding| holding.receipt.id.0 >= min_size)
+        .map_or(Ok(()), |holding| {
+            Err(VerifyError::UnknownReceipt(holding.receipt.id))
+        })
+}
+
 impl Verifier {
     /// Verifies that `proof` has exactly the receipts `ids`, which may be in any order, in a block
     /// of `freshness`. [`VerifyError::UnknownReceipt`] is proved like a success.

@@ -11,9 +11,9 @@ use vidalia_types::{
 };
 use vidalia_verify::{
     BatchProof, BlockProof, Expectation, Freshness, Holding, MAX_DOCUMENT_BYTES,
-    MAX_LARGE_DOCUMENT_BYTES, RequestProof, Title, Verifier, VerifyError, check_receipt_accounts,
-    check_unencumbered, parse_document, parse_large_document, verify_account_proof,
-    verify_site_proof,
+    MAX_LARGE_DOCUMENT_BYTES, RequestProof, Title, Verifier, VerifyError, check_block_list,
+    check_receipt_accounts, check_unencumbered, parse_document, parse_large_document,
+    verify_account_proof, verify_site_proof,
 };
 
 use crate::{
@@ -240,6 +240,7 @@ impl DocumentCheck<'_> {
         if !iterate_holdings().is_sorted_by(|left, right| left.receipt.id < right.receipt.id) {
             return Err(build_malformed_error("expected receipts by strictly ascending id").into());
         }
+        check_block_list(proofs.iter())?;
         self.check_holdings(iterate_holdings())?;
         Ok(VerifiedDocument::Block(proofs))
     }

@@ -67,6 +67,14 @@ export function parseProofIds(receipts: readonly Integer[]): bigint[] {
   throw new RefusedError("too_large", message);
 }
 
+/** Checks that all of `ids` exist in the state of the verified `proof`. */
+function requireReceipts(ids: readonly bigint[], { state }: BlockProof): void {
+  const unknownId = ids.find((id) => id >= state.receipts.size);
+  if (unknownId === undefined) return;
+  const message = `receipt ${unknownId} does not exist at height ${state.height}`;
+  throw new VerifyError("unknown_receipt", message);
+}
+
 export class BlockReader {
   constructor(
     private readonly pool: OperatorPool,
@@ -81,16 +89,19 @@ export class BlockReader {
     return this.#fetchPage(parseProofIds(receipts), selectFreshness(options));
   }
 
-  /** All pages share one nonce, so that a saved list of them verifies with it. */
+  /**
+   * All pages share one nonce, so that a saved list of them verifies with it. Each receipt must exist
+   * in every block, or else one page could show a receipt, and a later one the parts of its split.
+   */
   async fetchProofs(
     receipts: readonly Integer[],
     options: BlockOptions,
   ): Promise<VerifiedBlockProof[]> {
-    const [pages, freshness] = [
-      splitIntoChunks(parseIds(receipts), MAX_PROOF_RECEIPTS),
-      selectFreshness(options),
-    ];
-    return mapPages(pages, async (ids) => [await this.#fetchPage(ids, freshness)]);
+    const [allIds, freshness] = [parseIds(receipts), selectFreshness(options)];
+    const pages = splitIntoChunks(allIds, MAX_PROOF_RECEIPTS);
+    const proofs = await mapPages(pages, async (ids) => [await this.#fetchPage(ids, freshness)]);
+    for (const { proof } of proofs) requireReceipts(allIds.slice(-1), proof);
+    return proofs;
   }
 
   /** Uses the proof that came with `acknowledgment` if it is valid, and otherwise reads one. */
@@ -180,13 +191,8 @@ export class BlockReader {
   }
 
   #finishRead(ids: readonly bigint[], proof: BlockProof, nonce: string | null): VerifiedBlockProof {
-    const { height, timestamp_ms, receipts } = proof.state;
-    this.reader.recordPeriod(getPeriod(timestamp_ms));
-    const unknownId = ids.find((id) => id >= receipts.size);
-    if (unknownId === undefined) return { proof, nonce };
-    throw new VerifyError(
-      "unknown_receipt",
-      `receipt ${unknownId} does not exist at height ${height}`,
-    );
+    this.reader.recordPeriod(getPeriod(proof.state.timestamp_ms));
+    requireReceipts(ids, proof);
+    return { proof, nonce };
   }
 }

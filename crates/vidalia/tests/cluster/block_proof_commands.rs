@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::harness::{TestCluster, Workspace};
+use crate::harness::{RECEIPT_COUNT, TestCluster, Workspace};
 use vidalia_devnet::ClusterPlan;
 
 const VECTORS: &str = include_str!("../../../../packages/vectors/blocks.json");
@@ -177,4 +177,29 @@ async fn save_collateral_check_of_several_block_proofs() {
     );
     workspace.check_command(&format!("{verify} --receipt 550 --pledgee 20"), 0);
     workspace.check_command(&format!("{verify} --pledgee 20"), 1);
+}
+
+#[tokio::test]
+async fn refuse_list_with_a_receipt_before_its_split_and_its_part() {
+    let cluster = TestCluster::start().await;
+    let (workspace, key) = (&cluster.workspace, cluster.registry.group_public_key);
+    let nonce = format!("--nonce {}", "6e".repeat(32));
+    let prove_receipt = |id: u64| {
+        let options = format!("--registry net/registry.json --block {nonce} --output proof");
+        workspace.check_command(&format!("prove {options} --receipt {id}"), 0);
+        std::fs::read_to_string(workspace.get_path("proof")).unwrap()
+    };
+    let verify_list = |first: &str, second: &str, expected_status| {
+        std::fs::write(workspace.get_path("list"), format!("[{first},{second}]")).unwrap();
+        let options = format!("--group-key {key} {nonce} --holder 5 --unencumbered");
+        workspace.check_command(&format!("verify list {options}"), expected_status)
+    };
+    let original = prove_receipt(5);
+    workspace.check_write(5, "split --receipt 5 --parts 1t", 0);
+    let [first_part, second_part] = [RECEIPT_COUNT, RECEIPT_COUNT + 1].map(prove_receipt);
+    assert!(verify_list(&first_part, &second_part, 0)["last_height"].is_u64());
+    assert_eq!(
+        verify_list(&original, &first_part, 1)["code"],
+        "unknown_receipt"
+    );
 }

@@ -70,6 +70,13 @@ def parse_proof_ids(receipts: Sequence[int]) -> list[int]:
     return ids
 
 
+def _require_receipts(ids: Sequence[int], proof: BlockProof) -> None:
+    """Checks that all of `ids` exist in the state of the verified `proof`."""
+    if unknown := [receipt for receipt in ids if receipt >= proof.state.receipts.size]:
+        message = f"receipt {unknown[0]} does not exist at height {proof.state.height}"
+        raise VerifyError("unknown_receipt", message)
+
+
 class BlockReader:
     def __init__(self, pool: OperatorPool, reader: FreshReader, verifier: Verifier) -> None:
         self._pool, self._reader, self._verifier = pool, reader, verifier
@@ -77,8 +84,16 @@ class BlockReader:
     def fetch_proofs(
         self, receipts: Sequence[int], freshness: BlockFreshness
     ) -> list[VerifiedBlockProof]:
-        pages = split_into_chunks(_sort_ids(receipts), MAX_PROOF_RECEIPTS)
-        return map_pages(pages, lambda ids: [self.fetch_page(ids, freshness)])
+        """Each receipt must exist in every block.
+
+        Otherwise one page could show a receipt, and a later one the parts of its split.
+        """
+        all_ids = _sort_ids(receipts)
+        pages = split_into_chunks(all_ids, MAX_PROOF_RECEIPTS)
+        proofs = map_pages(pages, lambda ids: [self.fetch_page(ids, freshness)])
+        for verified in proofs:
+            _require_receipts(all_ids[-1:], verified.proof)
+        return proofs
 
     def complete_write(self, acknowledgment: Acknowledgment, request: ProofRequest) -> ProvedWrite:
         """Uses the proof that came with `acknowledgment` if it is valid, or else reads one."""
@@ -159,7 +174,5 @@ class BlockReader:
         self, ids: Sequence[int], proof: BlockProof, nonce: bytes | None
     ) -> VerifiedBlockProof:
         self._reader.record_period(get_period(proof.state.timestamp_ms))
-        if unknown := [receipt for receipt in ids if receipt >= proof.state.receipts.size]:
-            message = f"receipt {unknown[0]} does not exist at height {proof.state.height}"
-            raise VerifyError("unknown_receipt", message)
+        _require_receipts(ids, proof)
         return VerifiedBlockProof(proof, nonce)
