@@ -15,7 +15,14 @@ from previous_release import (
     run_release_javascript,
     run_release_python,
 )
-from programs import Application, CommandError, JsonObject, run_command, run_json_command, verify_in_browser
+from programs import (
+    Application,
+    CommandError,
+    JsonObject,
+    run_command,
+    run_json_command,
+    verify_in_browser,
+)
 from vidalia import (
     AccountKey,
     Client,
@@ -112,7 +119,11 @@ def test_refuse_pages_with_a_receipt_before_its_split_and_its_part(
     devnet: Devnet, applications: dict[str, Application], tmp_path: Path
 ) -> None:
     """The proxies repeat their first answer to each call, so the first page precedes the split."""
-    answers, nonce, ids = dict[tuple[str, bytes], httpx.Response](), os.urandom(32), [*range(744, 1_000)]
+    answers, nonce, ids = (
+        dict[tuple[str, bytes], httpx.Response](),
+        os.urandom(32),
+        [*range(744, 1_000)],
+    )
     registry_file = tmp_path / "registry.json"
 
     def repeat_answer(http: httpx.Client, path: str, body: bytes) -> httpx.Response:

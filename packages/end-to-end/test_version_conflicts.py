@@ -172,6 +172,62 @@ def test_sign_first_write_again_after_old_checkpoint_confirms_slow_clock(
         assert applications[language].run_source(sources[language]) == "committed 2\n"
 
 
+@pytest.mark.parametrize(("language", "account"), [("javascript", 93), ("python", 94)])
+def test_sign_no_second_request_for_first_write_that_commits_without_acknowledgment(
+    devnet: Devnet,
+    applications: dict[str, Application],
+    tmp_path: Path,
+    language: str,
+    account: int,
+) -> None:
+    """The device's clock steps back by 60 s once `step_file` exists."""
+    receipt, step_file = 800 + account, tmp_path / "step"
+
+    def hide_acknowledgment(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
+        response = forward_call(http, path, body)
+        if not path.startswith("/v1/requests") or "/history" in path:
+            return response
+        if not body:
+            return build_refusal("not_found")
+        step_file.touch()
+        error = {"code": "invalid_expiry", "message": ""}
+        return httpx.Response(200, json={"results": [{"status": "refused", "error": error}]})
+
+    key_text = devnet.write_key_file(account).read_text()
+    with start_proxy(devnet.read_registry(), hide_acknowledgment) as registry:
+        sources = {
+            "javascript": f"""
+                import {{ existsSync }} from "node:fs";
+                import {{ AccountKey, Client }} from "vidalia-client";
+                let count = 0;
+                const {{ name }} = await new Client({json.dumps(registry)}, {{
+                  getTimeMs: () => Date.now() - 60_000 * existsSync("{step_file}"),
+                  recordRequest: () => void count++,
+                }})
+                  .transferReceipt(AccountKey.parseFile({key_text}), {receipt}, 6)
+                  .catch((error) => error);
+                console.log(name, String(count));
+            """,
+            "python": dedent(f"""
+                from os.path import exists
+                from vidalia import AccountKey, Client, VidaliaError, get_unix_ms
+                requests, key = [], AccountKey.parse_file({key_text!r})
+                client = Client(
+                    {json.dumps(registry)!r},
+                    get_time_ms=lambda: get_unix_ms() - 60_000 * exists("{step_file}"),
+                    record_request=requests.append,
+                )
+                try:
+                    client.transfer_receipt(key, {receipt}, 6)
+                except VidaliaError as error:
+                    print(type(error).__name__, len(requests))
+            """),
+        }
+        assert applications[language].run_source(sources[language]) == "UnknownOutcomeError 1\n"
+    with Client(devnet.registry_file.read_bytes()) as client:
+        client.check_block_receipt(receipt, holder=6)
+
+
 def hide_history(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
     """Refuses every proof but the committee's, and the feed."""
     if re.search("/receipts/.*/(proof|title)|/proofs|/changes|/checkpoints", path):

@@ -9,7 +9,7 @@ use vidalia_types::{
 };
 
 use crate::{
-    Client, ProvedWrite, ReadError, SubmitError,
+    Client, ProvedWrite, ReadError, RequestLookup, SubmitError,
     prior_versions::{CallStart, UNPLEDGED_VERSION},
     request::{SignedRequest, UnsignedRequest},
     submission::ProofRequest,
@@ -161,19 +161,10 @@ impl Client {
         };
         record_request(&request);
         let mut result = (self.submit_proved_request(&request, proof.as_deref_mut())).await;
-        // An old checkpoint has confirmed a slow clock, so the request had expired when it was signed.
-        // Both requests name one version, so only a commit of the second settles the first.
-        let lifetime_ms = self.options.request_lifetime.as_millis() as i64;
-        if is_unmeasured && result.is_err() && self.get_clock_offset().0 >= lifetime_ms {
+        if is_unmeasured && result.is_err() && self.has_expired_by_slow_clock(&request).await {
             let request = sign_operation(build_version(version)).await?;
             record_request(&request);
-            match self
-                .submit_proved_request(&request, proof.as_deref_mut())
-                .await
-            {
-                Ok(rejection) if rejection.result.outcome != Outcome::Committed => {}
-                second => result = second,
-            }
+            result = (self.submit_proved_request(&request, proof.as_deref_mut())).await;
         }
         let acknowledgment = result?;
         if is_pledge_end || acknowledgment.result.outcome != Outcome::VersionConflict {
@@ -187,6 +178,14 @@ impl Client {
         let request = sign_operation(build_version(version)).await?;
         record_request(&request);
         self.submit_proved_request(&request, proof).await
+    }
+
+    /// Returns whether the device's clock is slower than the lifetime of `request`, which never executed.
+    /// The offset alone does not show that: it is inexact, and a block's timestamp may be late.
+    async fn has_expired_by_slow_clock(&self, request: &SignedRequest) -> bool {
+        let lookup = self.find_request(&request.id, Some(request.expires_at_ms));
+        self.get_clock_offset().0 >= self.options.request_lifetime.as_millis() as i64
+            && matches!(lookup.await, Ok(RequestLookup::Expired))
     }
 
     async fn sign_by_device_clock(

@@ -595,13 +595,10 @@ export class Client {
         return submitOperation(operation);
       const request = await this.#signWithOffset(key, [operation], 0);
       return submitRequest(request).catch((error: unknown) => {
-        const hasNoOutcome = error instanceof RefusedError || error instanceof UnknownOutcomeError;
-        if (!hasNoOutcome || this.#clock.offsetMs < REQUEST_LIFETIME_MS) throw error;
-        // An old checkpoint has confirmed a slow clock, so the request had expired when it was
-        // signed. Both requests name one version, so only a commit of the second settles the first.
-        return submitOperation(operation).catch((second: unknown) => {
-          throw second instanceof RejectedError ? error : second;
-        });
+        // An old checkpoint has confirmed a slow clock. This code means that it never executed.
+        const isExpired = error instanceof RefusedError && error.code === "invalid_expiry";
+        if (!isExpired || this.#clock.offsetMs < REQUEST_LIFETIME_MS) throw error;
+        return submitOperation(operation);
       });
     };
     try {

@@ -1,28 +1,35 @@
 //! Writes whose result depends on the timing or the honesty of the reads before signing.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::{
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::{Duration, UNIX_EPOCH},
+};
 
 use axum::{
     Router,
-    http::{StatusCode, Uri, header},
+    body::Bytes,
+    http::{Method, StatusCode, Uri, header},
     middleware::map_response,
     response::Response,
-    routing::get,
+    routing::{get, post},
 };
 use serde_json::{Value, json};
 use tokio::{
     runtime::Handle,
     task::{block_in_place, spawn_blocking},
 };
-use vidalia_client::{Client, ClientOptions, ProofTarget, get_unix_ms};
+use vidalia_client::{Client, ClientOptions, ProofTarget, RequestLookup, SubmitError, get_unix_ms};
 use vidalia_crypto::derive_test_account_key;
 use vidalia_types::{
     AccountId, Acknowledgment, Operation, OperatorId, Outcome, Period, ReceiptId, VersionedReceipt,
-    api::RegistryFile,
+    api::{BatchResponse, ErrorCode, ErrorResponse, RegistryFile, RequestStatus},
+    encode,
 };
 
 use crate::{
-    faulty_operator::{build_relay, replace_operator, send_binary, start_proxy, start_server},
+    faulty_operator::{
+        SUBMISSION_PATH, build_relay, replace_operator, send_binary, start_proxy, start_server,
+    },
     harness::{TIMEOUT, TestCluster, wait_until},
     member_proxy::{Barrier, build_member_proxy},
 };
@@ -256,7 +263,7 @@ async fn write_with_confirmed_clock(
     let get_checkpoint = async move || {
         let period = Period::from_timestamp(get_time_ms().min(get_unix_ms())).0 - 1;
         let url = format!("{checkpoints_url}/{period}?wait_ms=5000");
-        send_binary(axum::http::Method::GET, url, Vec::new()).await
+        send_binary(Method::GET, url, Vec::new()).await
     };
     let set_date = move |mut response: Response| async move {
         let date = httpdate::fmt_http_date(UNIX_EPOCH + Duration::from_millis(get_time_ms()));
@@ -298,6 +305,48 @@ async fn date_no_first_write_too_late_and_repeat_one_that_an_old_checkpoint_date
         matches!(lifetimes_ms[..], [..0, 1..=8_000]).then_some(())
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sign_no_second_request_for_a_first_write_that_commits_without_an_acknowledgment() {
+    static CLOCK_LAG_MS: AtomicU64 = AtomicU64::new(0);
+    let cluster = TestCluster::start().await;
+    let mut registry = cluster.registry.clone();
+    for operator in &mut registry.operators {
+        let url = format!("{}{SUBMISSION_PATH}?wait_ms=30000", operator.api_url);
+        let hide_acknowledgment = async move |body: Bytes| {
+            send_binary(Method::POST, url, body.into()).await;
+            CLOCK_LAG_MS.store(60_000, Relaxed);
+            let error = ErrorResponse::new(ErrorCode::InvalidExpiry, "expired");
+            let results = vec![RequestStatus::Refused { error }];
+            encode(&BatchResponse { results })
+        };
+        let relay = build_relay(operator.api_url.clone());
+        operator.api_url =
+            start_server(relay.route(SUBMISSION_PATH, post(hide_acknowledgment))).await;
+    }
+    let client = Client::from_registry(&registry)
+        .unwrap()
+        .with_options(ClientOptions {
+            get_time_ms: || get_unix_ms() - CLOCK_LAG_MS.load(Relaxed),
+            ..ClientOptions::default()
+        });
+    let (account, mut request_ids) = (AccountId(1), Vec::new());
+    let key = derive_test_account_key(account);
+    let write =
+        client.write_observed_receipt(&key, account, ReceiptId(1), build_transfer, |request| {
+            request_ids.push(request.id)
+        });
+    let result = write.await;
+    let Err(SubmitError::Unknown { request_id, .. }) = result else {
+        panic!("expected an unknown outcome, got {result:?}");
+    };
+    assert_eq!(request_ids, [request_id]);
+    let lookup = client.find_request(&request_id, None).await.unwrap();
+    assert!(
+        matches!(&lookup, RequestLookup::Acknowledged(acknowledgment) if acknowledgment.result.outcome == Outcome::Committed),
+        "{lookup:?}"
+    );
 }
 
 #[tokio::test]

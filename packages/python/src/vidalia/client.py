@@ -571,13 +571,11 @@ class Client:
                 return submit_operation(operation)
             try:
                 return submit_request(self._sign_with_offset(key, [operation], 0))
-            except (RefusedError, UnknownOutcomeError):
-                # An old checkpoint has confirmed a slow clock, so the request had expired when it
-                # was signed. Both name one version, so only a commit of the second settles both.
-                if self._clock.offset_ms >= _REQUEST_LIFETIME_MS:
-                    with suppress(RejectedError):
-                        return submit_operation(operation)
-                raise
+            except RefusedError as error:
+                # An old checkpoint has confirmed a slow clock. This code means it never executed.
+                if error.code != "invalid_expiry" or self._clock.offset_ms < _REQUEST_LIFETIME_MS:
+                    raise
+            return submit_operation(operation)
 
         query = VersionQuery(U64_CODEC.parse_value(receipt, "receipt"))
         stated_version = self._versions.fetch_version(query.receipt)
