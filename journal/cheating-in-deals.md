@@ -22,7 +22,7 @@ On a registry founded with `--active-receipts`, `changes` of release 0.2.0 faile
 
 **Consent stays too.** The former owner cannot change it afterwards, it only rejects requests, and the new owner ends it with one request. Clearing it would open a bank to strangers' pledges at each routine rotation.
 
-**`verify --unencumbered` on a receipt or title proof** cannot see a suspension, and deployed verifiers refuse a further field in those proofs. Refusing them would fail the published form of the command on every file of a plain `prove`. It still exits with 0 for a receipt that is neither pledged nor locked, as `--pledgee` does, and now says `SITE NOT CHECKED` and `site_verified: false`. The guide uses a block proof. A program that reads only the exit status of a receipt proof does not learn of a suspension.
+**`verify --unencumbered` requires the site.** A receipt or title proof cannot show a suspension, and a first version exited with 0 and a warning, which a program that reads the exit status misses. Refusing all receipt proofs would fail the command on every file of a plain `prove`. The site cannot go into that file, because release 0.2.0 refuses an unknown field in each of its objects. Encoding it in JSON whitespace would pass, but no reader would see it and any reformatting would drop it. So `prove` writes the site proof to `FILE.site`, at the cost of one more read, and the check refuses a receipt proof without that of the same site and checkpoint, and every title. Other claims ignore the second file, since an older `prove` leaves a stale one behind.
 
 ## Attempts that failed
 

@@ -22,9 +22,6 @@ use crate::{
 const SITE_WARNING: &str = "NOT A COLLATERAL CHECK: this proof does not show whether the site is \
     suspended; use `vidalia collateral`";
 
-const SALE_WARNING: &str = "SITE NOT CHECKED: this proof does not show whether the site is \
-    suspended; use `vidalia prove --block`";
-
 /// `content` as of a checkpoint.
 #[derive(Debug, Serialize)]
 pub struct CheckpointReport<T> {
@@ -269,9 +266,6 @@ pub struct DocumentReport<'a> {
     /// Set if the claim names a pledgee. It is false if the document does not include the site.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub collateral_verified: Option<bool>,
-    /// The same for a claim that the receipt is unencumbered.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub site_verified: Option<bool>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub warning: Option<&'static str>,
 }
@@ -281,14 +275,11 @@ impl<'a> DocumentReport<'a> {
         let kind = document.get_kind();
         let has_site = matches!(kind, DocumentKind::Batch | DocumentKind::Block);
         let collateral_verified = claim.pledgee.map(|_| has_site);
-        let warning =
-            (claim.pledgee.map(|_| SITE_WARNING)).or(claim.is_unencumbered.then_some(SALE_WARNING));
         Ok(Self {
             kind,
             content: DocumentContent::new(document, claim)?,
             collateral_verified,
-            site_verified: claim.is_unencumbered.then_some(has_site),
-            warning: warning.filter(|_| !has_site),
+            warning: (collateral_verified == Some(false)).then_some(SITE_WARNING),
         })
     }
 }

@@ -78,14 +78,19 @@ impl VerifiedDocument {
 
 /// Verifies the JSON of `input` at the Unix time `now_ms`. Of a list, it verifies the proof of
 /// `claim.request`, `claim.site` or `claim.receipt`, or else all. A portfolio may have any size.
+///
+/// `site_document` is the JSON of the site proof that accompanies a receipt proof. Only
+/// `claim.is_unencumbered` uses it, and refuses a receipt proof without it.
 pub fn verify_document(
     verifier: &Verifier,
     mut input: impl Read,
+    site_document: Option<&[u8]>,
     claim: &Claim,
     now_ms: u64,
 ) -> Result {
     let check = DocumentCheck {
         verifier,
+        site_document,
         claim,
         freshness: claim.get_freshness(now_ms),
     };
@@ -108,6 +113,7 @@ pub fn verify_document(
 
 struct DocumentCheck<'a> {
     verifier: &'a Verifier,
+    site_document: Option<&'a [u8]>,
     claim: &'a Claim,
     freshness: Freshness,
 }
@@ -115,6 +121,14 @@ struct DocumentCheck<'a> {
 /// Returns `subject`, which a document of `kind` requires as `option`.
 fn require_option<T>(kind: DocumentKind, option: &'static str, subject: Option<T>) -> Result<T> {
     Ok(subject.ok_or(ClaimError::MissingOption { kind, option })?)
+}
+
+fn build_site_error(&Receipt { id, site, .. }: &Receipt) -> VerifyError {
+    VerifyError::Incomplete(format!(
+        "--unencumbered requires a proof of site {site} at the checkpoint of receipt {id}; run \
+         `vidalia prove --receipt {id} --output FILE` and keep FILE.site beside FILE, or add --block \
+         for a single file"
+    ))
 }
 
 impl DocumentCheck<'_> {
@@ -126,7 +140,7 @@ impl DocumentCheck<'_> {
             DocumentKind::Receipt => {
                 let (expectation, proof) = (self.build_expectation(kind)?, parse_document(bytes)?);
                 verifier.verify_receipt_proof(&proof, &expectation)?;
-                self.check_seller(&proof.receipt)?;
+                self.check_seller(&proof)?;
                 VerifiedDocument::Receipt(proof.into())
             }
             DocumentKind::Title => self.verify_title(bytes)?,
@@ -173,8 +187,37 @@ impl DocumentCheck<'_> {
         Ok(VerifiedDocument::Portfolio(portfolio.into()))
     }
 
-    fn check_seller(&self, receipt: &Receipt) -> Result<(), VerifyError> {
-        (self.claim.get_seller()).map_or(Ok(()), |holder| check_unencumbered(receipt, holder))
+    /// Applies `claim.is_unencumbered` to the verified `proof` and to its site at the same checkpoint.
+    fn check_seller(&self, proof: &ReceiptProof) -> Result<(), VerifyError> {
+        let Some(holder) = self.claim.get_seller() else {
+            return Ok(());
+        };
+        let (receipt, checkpoint) = (&proof.receipt, &proof.checkpoint);
+        check_unencumbered(receipt, holder)?;
+        let site_proof: SiteProof = parse_document(
+            self.site_document
+                .ok_or_else(|| build_site_error(receipt))?,
+        )?;
+        if (site_proof.leaf.id, &site_proof.checkpoint) != (receipt.site, checkpoint) {
+            return Err(build_site_error(receipt));
+        }
+        let key = self.verifier.get_group_key();
+        verify_site_proof(key, &site_proof, receipt.site, self.freshness)?;
+        let (terms, site) = (&proof.terms, &site_proof.leaf);
+        Holding {
+            receipt,
+            terms,
+            site,
+        }
+        .check_unencumbered(holder)
+    }
+
+    /// Fails under `claim.is_unencumbered`, because a title does not prove the site of `receipt`.
+    fn refuse_title_seller(&self, receipt: &Receipt) -> Result<(), VerifyError> {
+        self.claim.get_seller().map_or(Ok(()), |holder| {
+            check_unencumbered(receipt, holder)?;
+            Err(build_site_error(receipt))
+        })
     }
 
     fn verify_title(&self, bytes: &[u8]) -> Result {
@@ -182,11 +225,11 @@ impl DocumentCheck<'_> {
         let proof = parse_large_document(bytes)?;
         let Some(time_ms) = self.claim.at_ms else {
             let title = self.verifier.verify_title_proof(proof, &expectation)?;
-            self.check_seller(&title.proof.current.receipt)?;
+            self.refuse_title_seller(&title.proof.current.receipt)?;
             return Ok(VerifiedDocument::Title(title.into()));
         };
         let (title, receipt) = (self.verifier).verify_title_at(proof, &expectation, time_ms)?;
-        self.check_seller(&receipt)?;
+        self.refuse_title_seller(&receipt)?;
         Ok(VerifiedDocument::PastReceipt {
             title: title.into(),
             receipt,

@@ -48,6 +48,7 @@ mod serving_state;
 mod signed_answers;
 mod spreadsheets;
 mod trader;
+mod unencumbered;
 mod workflows;
 mod write_outcomes;
 mod write_races;

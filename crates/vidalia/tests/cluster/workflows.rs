@@ -120,8 +120,15 @@ async fn replace_key_and_verify_its_request_proof_in_a_spawned_task() {
             panic!("expected a proof of request {id}");
         };
         let bytes = serde_json::to_vec(&proof).unwrap();
-        let verify_claim =
-            |claim| verify_document(client.get_verifier(), &bytes[..], &claim, get_unix_ms());
+        let verify_claim = |claim| {
+            verify_document(
+                client.get_verifier(),
+                &bytes[..],
+                None,
+                &claim,
+                get_unix_ms(),
+            )
+        };
         let document = verify_claim(Claim {
             request: Some(id),
             ..Claim::default()

@@ -4,7 +4,7 @@
 use std::{
     fs::File,
     io::{self, BufWriter, Read, Write},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use serde::{Serialize, de::DeserializeOwned};
@@ -33,6 +33,26 @@ fn read_bytes(path: &Path) -> io::Result<Vec<u8>> {
         bytes.drain(..BYTE_ORDER_MARK.len());
     }
     Ok(bytes)
+}
+
+/// Returns the path of the site proof that accompanies the receipt proof at `proof_path`, or `None`
+/// if that does not resolve to a regular file. Deployed verifiers refuse a receipt proof with an
+/// additional field, so the site proof is a separate file.
+pub fn get_site_proof_path(proof_path: &Path) -> Option<PathBuf> {
+    let resolved_path = proof_path
+        .canonicalize()
+        .ok()
+        .filter(|path| path.is_file())?;
+    let mut site_path = resolved_path.into_os_string();
+    site_path.push(".site");
+    Some(site_path.into())
+}
+
+/// Returns the content of the site proof that accompanies `proof_path`, if that file exists.
+pub fn read_site_proof(proof_path: &Path) -> Result<Option<Vec<u8>>, FileError> {
+    (get_site_proof_path(proof_path).filter(|path| path.is_file()))
+        .map(|path| read_bytes(&path).map_err(|cause| FileError::new(&path, cause)))
+        .transpose()
 }
 
 /// Returns what `parse` makes of the file at `path`, which an output is about to replace. Fails if

@@ -1,14 +1,17 @@
 //! `prove` and `collateral`.
 
-use std::path::{Path, PathBuf};
+use std::{
+    error::Error,
+    path::{Path, PathBuf},
+};
 
 use vidalia_cli::{
     failure::{CommandResult, ExitStatus},
-    output::Output,
+    output::{Output, print_diagnostic},
 };
-use vidalia_client::ProofTarget;
+use vidalia_client::{Client, ProofTarget};
 use vidalia_system::files::write_checked_json;
-use vidalia_types::{AccountId, Nonce, Period, ReceiptId};
+use vidalia_types::{AccountId, Nonce, Period, ReceiptId, ReceiptProof};
 use vidalia_verify::BlockProof;
 use vidalia_workflows::{
     block_proofs::{LiveProofs, prove_live_receipts},
@@ -18,7 +21,7 @@ use vidalia_workflows::{
 };
 
 use super::{
-    files::{check_state_proof, write_compact_json},
+    files::{check_state_proof, get_site_proof_path, write_compact_json, write_document},
     text::Describe,
 };
 use crate::commands::registry::RegistryArguments;
@@ -30,7 +33,7 @@ pub struct ProveArguments {
     /// Id of the receipt
     #[arg(long, value_name = "ID")]
     receipt: ReceiptId,
-    /// File to write
+    /// File to write. Without --block, FILE.site gets the proof of the site, for `verify --unencumbered`
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
     /// Prove against this recent period [default: the current one, so that the proof includes
@@ -88,8 +91,29 @@ pub async fn prove_receipt(arguments: ProveArguments, output: Output) -> Command
         .map_or(ProofTarget::Current, ProofTarget::Period);
     let proof = client.fetch_proof(arguments.receipt, target).await?;
     write_checked_json(&arguments.output, &proof, &check_state_proof)?;
+    // The receipt proof is valid by itself, and `verify --unencumbered` refuses it without the site.
+    if let Err(error) = save_site_proof(&client, &proof, &arguments.output).await {
+        print_diagnostic(format_args!(
+            "the proof of site {} was not saved, so `verify --unencumbered` refuses this receipt proof: {error}",
+            proof.receipt.site
+        ));
+    }
     CheckpointReport::from_receipt_proof(&proof).print_after_write(Some(&arguments.output), output);
     Ok(ExitStatus::Success)
+}
+
+/// Saves the proof of the site of `proof`, at the same checkpoint, beside the file `proof_path`.
+async fn save_site_proof(
+    client: &Client,
+    proof: &ReceiptProof,
+    proof_path: &Path,
+) -> Result<(), Box<dyn Error>> {
+    let Some(site_path) = get_site_proof_path(proof_path) else {
+        return Ok(());
+    };
+    let target = ProofTarget::Period(proof.checkpoint.period);
+    let site_proof = client.fetch_site_proof(proof.receipt.site, target).await?;
+    Ok(write_document(&site_path, &site_proof, "a site proof")?)
 }
 
 pub async fn check_collateral(arguments: CollateralArguments, output: Output) -> CommandResult {

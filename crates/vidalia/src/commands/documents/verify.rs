@@ -19,7 +19,10 @@ use vidalia_workflows::{
     verification::{DocumentError, verify_document},
 };
 
-use super::text::{Describe, print_portfolio};
+use super::{
+    files::read_site_proof,
+    text::{Describe, print_portfolio},
+};
 
 #[derive(Debug, clap::Args)]
 pub struct VerifyArguments {
@@ -47,7 +50,8 @@ pub struct VerifyArguments {
     /// Require this pledgee. Only a batch or block proof also shows that the site is not suspended
     #[arg(long, value_name = "ACCOUNT")]
     pledgee: Option<AccountId>,
-    /// Require that --holder can sell: no pledge and no lock. Only a batch or block proof also shows that the site is not suspended
+    /// Require that --holder can sell: no pledge, no lock and no suspension of the site. A receipt
+    /// proof needs the file FILE.site that `prove` writes beside it
     #[arg(long, requires = "holder", conflicts_with = "pledgee")]
     unencumbered: bool,
     /// Check the receipt of a title proof as it was at this time, such as 2026-10-14T17:00:00-05:00
@@ -97,7 +101,12 @@ pub fn verify_file(arguments: &VerifyArguments, output: Output) -> CommandResult
         File::open(&arguments.file).map_err(build_file_error)?,
         arguments.build_claim(),
     );
-    let error = match verify_document(&Verifier::new(key), file, &claim, get_unix_ms()) {
+    let site_document = match claim.is_unencumbered {
+        true => read_site_proof(&arguments.file)?,
+        false => None,
+    };
+    let (verifier, site_document) = (Verifier::new(key), site_document.as_deref());
+    let error = match verify_document(&verifier, file, site_document, &claim, get_unix_ms()) {
         Ok(document) => {
             let report = DocumentReport::new(&document, &claim)?;
             if let DocumentContent::Portfolio(portfolio) = &report.content {
