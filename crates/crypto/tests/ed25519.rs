@@ -216,6 +216,38 @@ fn find_one_altered_signature_in_large_batches_with_repeated_keys() {
     }
 }
 
+/// A key and its negation share their hint, and differ only in the sign bit.
+#[test]
+fn refuse_signature_of_the_negated_key_while_threads_share_hints() {
+    let run_thread = |seed| {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        for index in 0..20 {
+            let secret = Scalar::from(2 + index % 3_u8);
+            let secrets = [secret, -secret];
+            for (key_secret, signing_secret) in [(0, 0), (0, 1), (1, 1), (1, 0)]
+                .map(|(key_index, signer_index)| (secrets[key_index], secrets[signer_index]))
+            {
+                let nonce = Scalar::from_bytes_mod_order(rng.random());
+                let [key, commitment] =
+                    [key_secret, nonce].map(|scalar| EdwardsPoint::mul_base(&scalar).compress().0);
+                let hash = Sha512::digest([&commitment[..], &key, &build_signed_bytes()].concat());
+                let response =
+                    nonce + Scalar::from_bytes_mod_order_wide(&hash.into()) * signing_secret;
+                let signature = join_signature(commitment, response.to_bytes());
+                assert_eq!(
+                    get_agreed_verdict(key, signature, rng),
+                    key_secret == signing_secret
+                );
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        for seed in 0..2 {
+            scope.spawn(move || run_thread(seed));
+        }
+    });
+}
+
 #[test]
 fn match_standard_key_expansion_and_signature() {
     let key = SigningKey::generate(&mut StdRng::seed_from_u64(4));

@@ -184,3 +184,90 @@ avx2_test! {
         assert_eq!(find_key_roots(&keys), None);
     }
 }
+
+/// The high and the low half of an integer below the modulus. Its arithmetic shares no code with `field`.
+type Residue = (u128, u128);
+
+const MODULUS: Residue = (u128::MAX >> 1, u128::MAX - 18);
+
+fn add_residues(first: Residue, second: Residue) -> Residue {
+    let (low, carry) = first.1.overflowing_add(second.1);
+    let high = first.0 + second.0 + u128::from(carry);
+    if (high, low) < MODULUS {
+        return (high, low);
+    }
+    let (low, borrow) = low.overflowing_sub(MODULUS.1);
+    (high - MODULUS.0 - u128::from(borrow), low)
+}
+
+/// Returns `factor` times the integer with `limbs`, which may exceed their widths.
+fn multiply_residue(mut factor: Residue, limbs: Limbs) -> Residue {
+    let (mut product, mut carry) = ((0, 0), 0);
+    // The last limb continues beyond bit 255.
+    for (limb, bit_count) in limbs
+        .into_iter()
+        .zip([26, 25, 26, 25, 26, 25, 26, 25, 26, 33])
+    {
+        carry += u64::from(limb);
+        for _ in 0..bit_count {
+            if carry % 2 == 1 {
+                product = add_residues(product, factor);
+            }
+            (factor, carry) = (add_residues(factor, factor), carry / 2);
+        }
+    }
+    product
+}
+
+avx2_test! {
+    fn match_integer_arithmetic_at_the_limb_bounds(rng) {
+        for _ in 0..5_000 {
+            let (first, second) = (draw_extreme_elements(rng, 5), draw_extreme_elements(rng, 3));
+            for (left, actual) in [(first, first.multiply(&second)), (second, second.square())] {
+                for (lane, limbs) in get_canonical_limbs(&actual).iter().enumerate() {
+                    let factor = multiply_residue((0, 1), left.get_limbs(lane));
+                    let [low, high]: [u128; 2] = zerocopy::transmute!(join_limbs(limbs));
+                    assert_eq!((high, low), multiply_residue(factor, second.get_limbs(lane)));
+                }
+            }
+        }
+    }
+}
+
+/// Returns a point whose `y` has only limbs at or next to their bounds, and its encoding.
+fn draw_extreme_point(rng: &mut StdRng) -> (EdwardsPoint, [u8; 32]) {
+    loop {
+        let mut encoding = join_limbs(&std::array::from_fn(|index| {
+            let max = (1 << (26 - index % 2)) - 1;
+            [0, 1, max - 1, max, max, max][rng.random_range(0..6)]
+        }));
+        encoding[31] |= u8::from(rng.random::<bool>()) << 7;
+        if let Some(point) = CompressedEdwardsY(encoding).decompress() {
+            return (point, encoding);
+        }
+    }
+}
+
+avx2_test! {
+    fn match_sums_of_dalek_for_points_with_extreme_limbs(rng) {
+        for count in WINDOW_COUNTS.cycle().take(200) {
+            let windows = Windows { count };
+            let bias = windows.get_bias();
+            let (mut expected, mut encodings, mut scalars) = (EIGHT_TORSION[0], vec![], vec![]);
+            for _ in 0..rng.random_range(1..20) {
+                let (point, encoding) = draw_extreme_point(rng);
+                let scalar = [0, bias - 1, bias + 1, u128::MAX, rng.random()][rng.random_range(0..5)];
+                expected += point * Scalar::from(scalar) - point * Scalar::from(bias);
+                encodings.push(encoding);
+                scalars.push(scalar);
+            }
+            // The second pass reads the hints of the first.
+            for _ in 0..2 {
+                let points = build_points(&encodings, &find_key_roots(&encodings).unwrap());
+                let mut sum = sum_multiples(None, &points, &scalars, windows);
+                add_point(&mut sum, &decompress_points(&[expected.compress().0]).unwrap()[0], true);
+                assert_eq!(sum.is_identity(), [true; LANE_COUNT], "{encodings:?}");
+            }
+        }
+    }
+}
