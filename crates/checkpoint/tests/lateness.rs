@@ -66,13 +66,14 @@ fn sign_with_the_last_share_and_bound_traffic_while_it_is_late() {
         let (mut network, trace) = create_network(|from, _| from >= FAULTY_COUNT);
         let [slow, observer] = [MEMBER_COUNT - 1, MEMBER_COUNT - 2];
         run_load(&mut network, slow, lag_blocks);
-        for height in 0..BLOCK_COUNT {
-            let signed_at_ms = &network.operators[observer].signed_at_ms;
+        let list_heights = |index| (0..BLOCK_COUNT).map(move |height| (index, height));
+        for (index, height) in (FAULTY_COUNT..MEMBER_COUNT).flat_map(list_heights) {
+            let signed_at_ms = &network.operators[index].signed_at_ms;
             let latency_ms = signed_at_ms[&Subject::Height(Height(height))] - 100 * height;
             let max_latency_ms = 100 * lag_blocks + find_delivery_ms(&network, height);
             assert!(
                 latency_ms <= max_latency_ms,
-                "height {height}: {latency_ms} ms"
+                "operator {index}, height {height}: {latency_ms} ms"
             );
         }
         let trace = trace.borrow();

@@ -102,16 +102,23 @@ fn evict_loaded_statement_after_its_retention() {
 }
 
 /// Returns the time until a requester has the signature of a new block without its first combiners, while
-/// `lookup_count` requests for older blocks are pending.
-fn measure_signature_delay_ms(lookup_count: u64) -> u64 {
+/// `lookup_count` requests for older blocks are pending. With `needs_request`, the later combiners fail too.
+fn measure_signature_delay_ms(lookup_count: u64, needs_request: bool) -> u64 {
     let mut network = Network::new(4, 0);
     let requester = network.list_combiners(lookup_count + 1, 1)[0];
     let request_height = |network: &mut Network, height| {
         let signer = &mut network.operators[requester].signer;
         signer.request_signature(network.now, Subject::Height(Height(height)));
     };
-    network.set_filter(move |_, to, message| {
-        to == requester || !matches!(message, Message::Shares(_))
+    let subject = Subject::Height(Height(lookup_count + 1));
+    let mut may_send_shares = [!needs_request; 4];
+    network.set_filter(move |from, to, message| match message {
+        Message::Requests(requests) if from == requester => {
+            may_send_shares[to] |= requests.iter().any(|request| request.subject == subject);
+            true
+        }
+        Message::Shares(_) => to == requester && may_send_shares[from],
+        Message::Requests(_) | Message::Signatures(_) => true,
     });
     for height in 1..=lookup_count {
         network.execute_block(requester..requester + 1, height, 0);
@@ -124,12 +131,23 @@ fn measure_signature_delay_ms(lookup_count: u64) -> u64 {
     network.run_for(300);
     request_height(&mut network, height);
     network.run_for(1_000);
-    network.operators[requester].signed_at_ms[&Subject::Height(Height(height))] - start_ms
+    network.operators[requester].signed_at_ms[&subject] - start_ms
 }
 
 #[test]
 fn sign_current_block_without_delay_during_lookups_of_old_blocks() {
-    let [expected_ms, actual_ms] = [0, 199].map(measure_signature_delay_ms);
+    let [expected_ms, actual_ms] = [0, 199].map(|count| measure_signature_delay_ms(count, false));
     assert_eq!(actual_ms, expected_ms);
     assert!(actual_ms <= 200, "{actual_ms} ms");
+}
+
+#[test]
+#[should_panic(expected = "known issue: lookups of old blocks delay a current one")]
+fn request_current_block_without_delay_during_lookups_of_old_blocks() {
+    let [expected_ms, actual_ms] = [0, 199].map(|count| measure_signature_delay_ms(count, true));
+    assert!(actual_ms <= expected_ms + 400, "{actual_ms} ms");
+    assert!(
+        actual_ms <= expected_ms + STEP_MS,
+        "known issue: lookups of old blocks delay a current one from {expected_ms} to {actual_ms} ms"
+    );
 }

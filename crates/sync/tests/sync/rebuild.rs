@@ -245,7 +245,7 @@ fn fail_on_full_disk_and_resume() {
     disk.files.set_capacity(None);
     let progress = network.rebuild_disk(&source, &disk);
     assert_eq!(progress.fetched_terms_bytes, 0);
-    assert!(progress.fetched_bytes < snapshot_bytes * 3 / 4);
+    assert!(progress.fetched_bytes < snapshot_bytes * 2 / 3);
 }
 
 #[test]
