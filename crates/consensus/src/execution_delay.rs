@@ -2,13 +2,14 @@
 //!
 //! With `f` members silent, every vote and signature needs the slowest honest machine. Its clients
 //! are the only work that other operators can take over, so it refuses them while it is far slower
-//! than most members. A faulty member can report any delay, but the median is between honest ones.
+//! than all but `f` peers. A false report of a short delay then has the effect of silence, whereas it
+//! would lower a median, and false reports of long delays cannot exceed that of the slowest honest peer.
 
-use std::collections::VecDeque;
+use std::{cmp::Reverse, collections::VecDeque};
 
 use crate::timing::Timing;
 
-/// A member sheds its clients if its delay is this many times the median.
+/// A member sheds its clients if its delay is this many times the `f + 1`-th longest report.
 const MAX_DELAY_FACTOR: u64 = 2;
 
 #[derive(Default)]
@@ -48,17 +49,51 @@ impl ExecutionDelay {
         &mut self,
         timing: &Timing,
         now_ms: u64,
+        fault_limit: usize,
         reports_ms: impl Iterator<Item = u16>,
     ) -> bool {
         let delay_ms = u64::from(self.get_delay_ms(now_ms));
         if delay_ms >= timing.shedding_delay_ms {
             let mut reports_ms = Vec::from_iter(reports_ms.map(u64::from));
-            reports_ms.sort_unstable();
-            let median_ms = reports_ms.get(reports_ms.len() / 2);
-            if median_ms.is_some_and(|median_ms| delay_ms > MAX_DELAY_FACTOR * median_ms) {
+            reports_ms.sort_unstable_by_key(|report_ms| Reverse(*report_ms));
+            let reference_ms = reports_ms.get(fault_limit);
+            if reference_ms.is_some_and(|report_ms| delay_ms > MAX_DELAY_FACTOR * report_ms) {
                 self.shedding_until_ms = now_ms + timing.shedding_ms;
             }
         }
         now_ms < self.shedding_until_ms
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter::repeat_n;
+
+    use vidalia_types::Parameters;
+
+    use super::*;
+
+    const FAULT_LIMIT: usize = 33;
+
+    /// Returns the verdict of an operator with a delay of 500 ms. Of its 66 honest peers, `slow_count`
+    /// have that delay too. The 33 faulty ones report `false_report_ms`, or are silent.
+    fn is_shedding(slow_count: usize, false_report_ms: Option<u16>) -> bool {
+        let mut delay = ExecutionDelay::default();
+        delay.record_commit(0);
+        let reports_ms = repeat_n(500, slow_count)
+            .chain(repeat_n(20, 2 * FAULT_LIMIT - slow_count))
+            .chain(repeat_n(false_report_ms, FAULT_LIMIT).flatten());
+        let timing = Timing::new(&Parameters::default());
+        delay.update_shedding(&timing, 500, FAULT_LIMIT, reports_ms)
+    }
+
+    #[test]
+    fn shed_no_clients_because_of_false_reports() {
+        for slow_count in 0..=2 * FAULT_LIMIT {
+            let actual = [None, Some(0), Some(u16::MAX)].map(|ms| is_shedding(slow_count, ms));
+            let is_in_minority = slow_count <= FAULT_LIMIT;
+            let expected = [is_in_minority, is_in_minority, slow_count == 0];
+            assert_eq!(actual, expected, "{slow_count} slow peers");
+        }
     }
 }

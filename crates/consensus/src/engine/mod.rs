@@ -549,8 +549,12 @@ impl Consensus {
                 Height(self.executed_height.0 + self.context.limits.max_backlog_blocks);
             let reports = (self.peers).iterate_live(now_ms, self.context.timing.max_report_age_ms);
             let delays_ms = reports.map(|(_, progress)| progress.execution_delay_ms);
+            let (timing, fault_limit) = (
+                &self.context.timing,
+                self.context.committee.get_fault_limit(),
+            );
             self.is_lagging =
-                (self.execution_delay).update_shedding(&self.context.timing, now_ms, delays_ms)
+                (self.execution_delay).update_shedding(timing, now_ms, fault_limit, delays_ms)
                     || self.chain.committed.height > max_height
                     || self.is_honest_member_above(now_ms, max_height);
         }
