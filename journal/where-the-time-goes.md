@@ -127,3 +127,8 @@ the zero submissions at all owners ruled both out. See outrunning-the-slowest-me
 rose by 130, so the median gained little on real machines, where the simulator had promised half.
 
 Cost of the series: 126 core-hours, of which 15 were lost to a timeout of our scripts, again for one slow disk.
+
+## The third question
+
+Since 3bc731b5, the refusal of reads, the uplink's ramp and the response to a member that falls behind have changed. Does scenario 9008 now hold on real machines, does a
+scenario that nobody has tuned on (41015, drawn at random before its faults were seen), and do 125,000 fresh proofs a second delay the writes?

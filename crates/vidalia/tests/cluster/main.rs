@@ -37,7 +37,7 @@ mod output_files;
 mod parameters;
 mod process;
 mod proofs;
-mod read_budget;
+mod read_latency;
 mod rebuild;
 mod recovery;
 mod registry_files;

@@ -382,13 +382,12 @@ async fn rebuild_old_disk_from_pruning_peers_without_fetching_terms() {
         .workspace
         .check_write(1, "transfer --receipt 1 --to 2", 0);
     wait_for_height(&cluster, TARGET, get_height(&cluster).await + 100).await;
-    assert!(
-        list_files(&cluster, PEER, "")
-            .iter()
-            .filter(|path| path.to_string_lossy().contains("/log-"))
-            .count()
-            <= 5
-    );
+    let is_pruned = async || {
+        let files = list_files(&cluster, PEER, "");
+        let logs = (files.iter()).filter(|path| path.to_string_lossy().contains("/log-"));
+        (logs.count() <= 5).then_some(())
+    };
+    wait_until("the peer has pruned its log", is_pruned).await;
 
     cluster.processes.kill_operators(&[TARGET]).unwrap();
     list_files(&cluster, TARGET, "")
