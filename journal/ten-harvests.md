@@ -104,4 +104,3 @@ misses 20 s on these cores.
 
 - Voting before the terms and retired receipts of a rebuild have arrived. It changes a rule of voting.
 - A lagging operator fetches whole changed chunks, although it has their retired receipts.
-- The manifest lists a root for each 2,048 terms, so it passes the message limit near 1 billion.

@@ -58,8 +58,9 @@ pub use reader::LedgerReader;
 pub use shared_state::LedgerContext;
 pub use signer_keys::KeyRole;
 pub use snapshot::{
-    ChunkId, ChunkSource, Manifest, SNAPSHOT_SUFFIX, Section, SnapshotAssembler, SnapshotWriter,
-    decode_governance, discard_snapshots, read_manifests, read_served_manifests, verify_chunk,
+    ChunkId, ChunkSource, Manifest, PagedManifest, SNAPSHOT_SUFFIX, Section, SnapshotAssembler,
+    SnapshotWriter, TermsRootsPage, decode_governance, discard_snapshots, read_manifests,
+    read_served_manifests, verify_chunk,
 };
 pub use tables::{get_account_capacity, get_receipt_capacity};
 pub use terms::TERMS_PER_CHUNK;

@@ -2,9 +2,9 @@
 
 use std::{fmt, sync::Arc};
 
-use vidalia_ledger::{ChunkId, LedgerResult, Manifest, SnapshotAssembler};
+use vidalia_ledger::{ChunkId, LedgerResult, Manifest, PagedManifest, SnapshotAssembler};
 use vidalia_storage::TermsChunk;
-use vidalia_types::{Height, Job, OperatorId, OperatorIdentity, Recipient};
+use vidalia_types::{Hash, Height, Job, OperatorId, OperatorIdentity, Recipient};
 
 use crate::{Item, Message, backfill::BackfillEvent, scrub_cursor::ScrubCursor};
 
@@ -57,6 +57,8 @@ pub(crate) enum JobResult {
 pub(crate) enum Event {
     /// A response of this peer failed verification. Its item is requested again.
     Invalid(OperatorId),
+    PagedManifestVerified(Box<PagedManifest>),
+    TermsRootsVerified(u32, Vec<Hash>),
     ManifestVerified(Arc<Manifest>),
     /// No local manifest covers the segment to repair.
     ManifestMissing,

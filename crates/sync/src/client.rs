@@ -17,13 +17,13 @@ use std::{
 use vidalia_crypto::SignatureScheme;
 use vidalia_guard::RestartBound;
 use vidalia_ledger::{
-    ChunkId, LedgerContext, LedgerResult, Manifest, Section, SnapshotAssembler, decode_governance,
-    read_served_manifests, verify_chunk,
+    ChunkId, LedgerContext, LedgerResult, Manifest, PagedManifest, Section, SnapshotAssembler,
+    decode_governance, read_served_manifests, verify_chunk,
 };
 use vidalia_storage::StagedTerms;
 use vidalia_types::{
-    BlockHash, BlsPublicKey, Committee, Epoch, Height, Now, OperatorId, OperatorIdentity, Queue,
-    decode,
+    BlockHash, BlsPublicKey, Committee, Epoch, Hash, Height, Now, OperatorId, OperatorIdentity,
+    Queue, decode,
 };
 
 use crate::{
@@ -54,6 +54,7 @@ enum Step {
     /// Results of jobs from an earlier step are dropped here.
     Selection,
     Manifest,
+    TermsRoots(Box<PagedManifest>),
     Committee(Arc<Manifest>),
     Ancestry(Arc<Manifest>, Box<AncestryCheck>),
     /// The own block is no ancestor of a snapshot of the registry's chain.
@@ -315,7 +316,16 @@ impl SyncClient {
                 let target = self.target;
                 worker.run_verification("verify_manifest", peer, item, move || {
                     let manifest = target.and_then(|target| verify_manifest(&target, &bytes));
-                    Ok(manifest.map(|manifest| Event::ManifestVerified(Arc::new(manifest))))
+                    Ok(manifest.map(|manifest| Event::PagedManifestVerified(Box::new(manifest))))
+                });
+            }
+            (Item::TermsRoots { page_index, .. }, Step::TermsRoots(paged), _) => {
+                let page = paged.describe_page(page_index);
+                worker.run_verification("verify_manifest", peer, item, move || {
+                    let roots = decode::<Vec<Hash>>(&bytes)
+                        .ok()
+                        .filter(|roots| page.verify_roots(roots));
+                    Ok(roots.map(|roots| Event::TermsRootsVerified(page_index, roots)))
                 });
             }
             (Item::Terms { start, end }, _, Some(terms)) => {
@@ -355,8 +365,12 @@ impl SyncClient {
                 }
                 self.offers.set_offers(now.monotonic_ms, peer, Vec::new());
             }
-            (Event::ManifestVerified(manifest), Step::Manifest, _) => {
-                self.start_committee(manifest)?
+            (Event::PagedManifestVerified(paged), Step::Manifest, _) => {
+                self.start_terms_roots(paged)?
+            }
+            (Event::TermsRootsVerified(page_index, roots), Step::TermsRoots(paged), _) => {
+                paged.add_page(page_index, roots);
+                self.try_finish_manifest()?;
             }
             (Event::GovernanceVerified(id, bytes), Step::Committee(manifest), _) => {
                 let manifest = manifest.clone();
@@ -401,6 +415,24 @@ impl SyncClient {
         self.step = Step::Finished;
         self.report_progress();
         self.worker.push_action(Action::Finished);
+    }
+
+    fn start_terms_roots(&mut self, paged: Box<PagedManifest>) -> LedgerResult<()> {
+        let root = paged.compute_state_root();
+        for page_index in 0..paged.count_pages() {
+            (self.worker.fetcher).add_item(Item::TermsRoots { root, page_index });
+        }
+        self.step = Step::TermsRoots(paged);
+        self.try_finish_manifest()
+    }
+
+    fn try_finish_manifest(&mut self) -> LedgerResult<()> {
+        if let Step::TermsRoots(paged) = &self.step
+            && let Some(manifest) = paged.try_build_manifest()
+        {
+            self.start_committee(Arc::new(manifest))?;
+        }
+        Ok(())
     }
 
     fn start_committee(&mut self, manifest: Arc<Manifest>) -> LedgerResult<()> {
@@ -492,7 +524,9 @@ impl SyncClient {
         self.advance_step(now_ms);
         // A peer with another snapshot serves the terms and chunks that it shares with the target.
         let is_source = |peer, item: &Item| match (item, &self.target) {
-            (Item::Manifest(_), Some(target)) => self.offers.has_offer(peer, target),
+            (Item::Manifest(_) | Item::TermsRoots { .. }, Some(target)) => {
+                self.offers.has_offer(peer, target)
+            }
             _ => self.offers.has_any_offer(peer),
         };
         self.worker.poll_actions(now_ms, is_source)
@@ -522,7 +556,11 @@ impl SyncClient {
         };
         let needs_target = matches!(
             self.step,
-            Step::Manifest | Step::Committee(..) | Step::Ancestry(..) | Step::Snapshot(..)
+            Step::Manifest
+                | Step::TermsRoots(_)
+                | Step::Committee(..)
+                | Step::Ancestry(..)
+                | Step::Snapshot(..)
         );
         let needs_committee = matches!(self.step, Step::Terms(_)) && self.has_new_peers;
         if needs_target && now_ms - self.last_event_ms >= STALL_TIMEOUT_MS {
@@ -633,7 +671,7 @@ impl SyncClient {
     pub fn get_progress(&self) -> SyncProgress {
         let phase = match self.step {
             Step::Selection => SyncPhase::WaitingForSnapshot,
-            Step::Manifest => SyncPhase::Manifest,
+            Step::Manifest | Step::TermsRoots(_) => SyncPhase::Manifest,
             Step::Committee(..) | Step::Ancestry(..) | Step::Conflict => SyncPhase::Committee,
             Step::Terms(_) | Step::DeferredTerms => SyncPhase::Terms,
             Step::Reuse | Step::Snapshot(..) | Step::Staged(_) | Step::Publication => {
@@ -694,13 +732,11 @@ fn store_replaced_state(context: &LedgerContext, state: Option<SignedState>) -> 
 }
 
 /// Returns the manifest in `bytes`, if it is that of `offer`.
-fn verify_manifest(offer: &Offer, bytes: &[u8]) -> Option<Manifest> {
+fn verify_manifest(offer: &Offer, bytes: &[u8]) -> Option<PagedManifest> {
     let mut manifest: Manifest = decode(bytes).ok()?;
     // One state may have several checkpoints, and only that of `offer` is trusted.
     manifest.checkpoint = offer.checkpoint;
-    let is_valid =
-        manifest.summary == offer.summary && manifest.verify(&offer.summary.registry_id).is_ok();
-    is_valid.then_some(manifest)
+    (manifest.summary == offer.summary).then(|| PagedManifest::new(manifest).ok())?
 }
 
 fn estimate_bytes(ids: &[ChunkId]) -> u64 {

@@ -18,7 +18,7 @@ pub struct Offer {
 /// Immutable data that any peer may serve. A client requests lower items first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Item {
-    /// The encoded `Manifest` of the snapshot with this state root.
+    /// The result of `Manifest::encode_paged` for the snapshot with this state root.
     Manifest(StateRoot),
     /// The stored entries of the terms from `start` to before `end`, at most `TERMS_PER_CHUNK`.
     Terms {
@@ -59,6 +59,11 @@ pub enum Item {
     RecordProof {
         height: Height,
         last: Height,
+    },
+    /// A page of the `terms_roots` of the snapshot with the state root `root`.
+    TermsRoots {
+        root: StateRoot,
+        page_index: u32,
     },
 }
 

@@ -4,12 +4,14 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use parking_lot::Mutex;
 use vidalia_crypto::SignatureScheme;
-use vidalia_ledger::{LedgerContext, LedgerReader, LedgerResult, TERMS_PER_CHUNK};
+use vidalia_ledger::{LedgerContext, LedgerReader, LedgerResult, Manifest, TERMS_PER_CHUNK};
 use vidalia_storage::{
     LogReader, SEGMENT_TERMS, SignatureSlot, StorageResult, TermsChunk, TermsReader,
     ignore_corruption, salvage_terms_segment,
 };
-use vidalia_types::{BlsPublicKey, Height, Job, OperatorId, OperatorIdentity, Queue, encode};
+use vidalia_types::{
+    BlsPublicKey, Height, Job, OperatorId, OperatorIdentity, Queue, StateRoot, encode,
+};
 
 use crate::{
     Item, Message, Offer, SignedState,
@@ -117,7 +119,9 @@ impl SyncServer {
     ) -> Job<(Option<Message>, usize)> {
         (self.request_ms, self.client) = (now_ms, client);
         if let Message::ListOffers
-        | Message::Request(Item::Manifest(_) | Item::Terms { .. } | Item::Chunk(_)) = request
+        | Message::Request(
+            Item::Manifest(_) | Item::TermsRoots { .. } | Item::Terms { .. } | Item::Chunk(_),
+        ) = request
         {
             self.idle_deadline_ms = Some(now_ms + IDLE_TIMEOUT_MS);
         }
@@ -206,13 +210,13 @@ impl SyncServer {
 
     fn read_item(&self, item: Item, hashed_bytes: &mut usize) -> LedgerResult<Option<Vec<u8>>> {
         match item {
-            Item::Manifest(root) => {
-                let snapshots = self.open_snapshots(true)?;
-                let mut manifests = snapshots.manifests.iter();
-                Ok(manifests
-                    .find(|manifest| manifest.summary.compute_root() == root)
-                    .map(encode))
-            }
+            Item::Manifest(root) => self.read_manifest(root, |manifest| {
+                *hashed_bytes += size_of_val(&manifest.terms_roots[..]);
+                Some(manifest.encode_paged())
+            }),
+            Item::TermsRoots { root, page_index } => self.read_manifest(root, |manifest| {
+                manifest.get_terms_roots_page(page_index).map(encode)
+            }),
             Item::Terms { start, end } => Ok(self
                 .read_terms(start..end, hashed_bytes)?
                 .map(TermsChunk::into_bytes)),
@@ -248,6 +252,18 @@ impl SyncServer {
                 self.read_log(|log| read_checkpoints(log, start..end))
             }
         }
+    }
+
+    fn read_manifest(
+        &self,
+        root: StateRoot,
+        read: impl FnOnce(&Manifest) -> Option<Vec<u8>>,
+    ) -> LedgerResult<Option<Vec<u8>>> {
+        let snapshots = self.open_snapshots(true)?;
+        let mut manifests = snapshots.manifests.iter();
+        Ok(manifests
+            .find(|manifest| manifest.summary.compute_root() == root)
+            .and_then(read))
     }
 
     fn read_log(

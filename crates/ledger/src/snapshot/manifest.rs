@@ -76,6 +76,15 @@ impl Manifest {
     /// Checks that the root of `summary` commits to every other field and is the root of
     /// `checkpoint`. The caller verifies the checkpoint's signature.
     pub fn verify(&self, registry_id: &RegistryId) -> LedgerResult<()> {
+        self.verify_with_terms_level(registry_id, TERMS_CHUNK_LEVEL)
+    }
+
+    /// Like `verify`, with the nodes of `terms_level` in `terms_roots`.
+    pub(super) fn verify_with_terms_level(
+        &self,
+        registry_id: &RegistryId,
+        terms_level: u32,
+    ) -> LedgerResult<()> {
         let summary = &self.summary;
         let (expected, actual) = (*registry_id, summary.registry_id);
         require(
@@ -110,7 +119,7 @@ impl Manifest {
         check_roots(
             "terms_roots",
             &self.terms_roots,
-            TERMS_CHUNK_LEVEL,
+            terms_level,
             &summary.terms,
         )
     }

@@ -139,6 +139,7 @@ impl Running {
                 | SyncMessage::Peers(_)
                 | SyncMessage::Response {
                     item: Item::Manifest(_)
+                        | Item::TermsRoots { .. }
                         | Item::Terms { .. }
                         | Item::Chunk(_)
                         | Item::StateClaim(_)

@@ -30,6 +30,8 @@ pub enum Behavior {
     Honest,
     /// Flips one bit of each response.
     FlipBits,
+    /// Flips one bit of each page of a manifest's `terms_roots`.
+    ForgeTermsRoots,
     /// Alters terms and recomputes their checksums.
     ForgeTerms,
     /// Sends offers and no response.
@@ -237,6 +239,7 @@ impl Network {
     }
 
     fn send_reply(&mut self, from: OperatorId, behavior: Behavior, mut reply: Message) {
+        assert!(reply.get_item_bytes() < limits::MAX_MESSAGE_BYTES);
         let mut delay_ms = ONE_WAY_DELAY_MS;
         match (behavior, &mut reply) {
             (Behavior::Offline, _)
@@ -260,6 +263,13 @@ impl Network {
                 *bytes = forge_chunk(&TermsChunk::parse(*start..*end, bytes.clone()).unwrap())
                     .into_bytes();
             }
+            (
+                Behavior::ForgeTermsRoots,
+                Message::Response {
+                    item: Item::TermsRoots { .. },
+                    bytes: Some(bytes),
+                },
+            ) => bytes[100] ^= 1,
             (Behavior::Delay(extra_ms), Message::Response { .. }) => delay_ms += extra_ms,
             (Behavior::Deny, Message::Response { bytes, .. }) => *bytes = None,
             (Behavior::FalseHeight, Message::Offers(offers)) => {

@@ -349,7 +349,7 @@ impl Source {
     }
 }
 
-fn sign_checkpoint(sealed: SealedPeriods) -> Checkpoint {
+pub fn sign_checkpoint(sealed: SealedPeriods) -> Checkpoint {
     let message = build_checkpoint_message(sealed.first, &sealed.root);
     Checkpoint {
         period: sealed.first,

@@ -214,7 +214,7 @@ fn encode_signing_messages() -> Samples {
     encode_values("signing", &messages)
 }
 
-fn list_sync_items(height: Height, end: Height) -> [Item; 14] {
+fn list_sync_items(height: Height, end: Height) -> [Item; 15] {
     [
         Item::Manifest(ROOT),
         Item::Terms { start: 27, end: 28 },
@@ -238,6 +238,10 @@ fn list_sync_items(height: Height, end: Height) -> [Item; 14] {
         Item::StateClaim(end),
         Item::HistoryEnd(end),
         Item::RecordProof { height, last: end },
+        Item::TermsRoots {
+            root: ROOT,
+            page_index: 31,
+        },
     ]
 }
 
