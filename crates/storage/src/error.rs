@@ -68,8 +68,8 @@ impl StorageError {
         }
     }
 
-    /// Makes an `Io` error recoverable, for a read of old history, on which no vote depends.
-    pub(crate) fn into_recoverable(self) -> Self {
+    /// Makes an `Io` error recoverable, for a read of old data, on which no vote depends.
+    pub fn into_recoverable(self) -> Self {
         let Self::Io { name, cause, .. } = self else {
             return self;
         };

@@ -104,7 +104,7 @@ pub(super) fn read_records(
     held: impl Iterator<Item = (usize, ReceiptRecord)>,
 ) -> StorageResult<Vec<ReceiptRecord>> {
     let pages = range.start / PAGE_LENGTH..range.end.div_ceil(PAGE_LENGTH);
-    let mut records = read_pages(data, pages)?;
+    let mut records = read_pages(data, pages).map_err(StorageError::into_recoverable)?;
     records.drain(..range.start % PAGE_LENGTH);
     records.truncate(range.len());
     let mut held = held.peekable();

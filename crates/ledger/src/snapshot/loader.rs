@@ -71,6 +71,8 @@ impl<'a> Loader<'a> {
             .ok_or_else(|| StorageError::from_corruption(&name, "the file is missing"))?;
         let manifest = read_manifest(&*file)?;
         manifest.verify(&context.genesis.compute_registry_id())?;
+        // An extended file has earlier trailers, and the height in its name decides what is pruned.
+        check_snapshot_part("the file name", manifest.summary.height.0 == height)?;
         Ok(Self {
             context,
             genesis: &context.genesis,

@@ -86,6 +86,13 @@ fn derive_seed(manifest: &Manifest) -> usize {
     u16::from_le_bytes([first, second]).into()
 }
 
+/// Sets `should_verify` for about `SCRUBBED_BYTES` of `tasks`, whose chunks have `file_bytes`.
+fn select_scrubbed_tasks(tasks: &mut [ChunkTask], manifest: &Manifest, file_bytes: u64) {
+    let stride = (file_bytes / SCRUBBED_BYTES).max(1) as usize;
+    let scrubbed = tasks.iter_mut().skip(derive_seed(manifest) % stride);
+    (scrubbed.step_by(stride)).for_each(|task| task.should_verify = true);
+}
+
 /// The snapshot whose file is extended.
 pub(super) struct Base {
     pub(super) name: String,
@@ -115,9 +122,12 @@ impl Plan {
         max_length_percent: u64,
     ) -> StorageResult<Self> {
         let plan = ignore_corruption(plan_extension(shared, manifest, max_length_percent))?;
-        Ok(plan
-            .flatten()
-            .unwrap_or_else(|| Self::for_new_file(shared, manifest)))
+        Ok(plan.flatten().unwrap_or_else(|| {
+            let mut plan = Self::for_new_file(shared, manifest);
+            let file_bytes = plan.tasks.iter().map(ChunkTask::estimate_bytes).sum();
+            select_scrubbed_tasks(&mut plan.tasks, manifest, file_bytes);
+            plan
+        }))
     }
 }
 
@@ -182,9 +192,7 @@ fn plan_extension(
             false => PATCH_BYTES_PER_RECEIPT * task.offsets.len() as u64,
         };
     }
-    let stride = (new_file_bytes / SCRUBBED_BYTES).max(1) as usize;
-    let scrubbed = tasks.iter_mut().skip(derive_seed(manifest) % stride);
-    (scrubbed.step_by(stride)).for_each(|task| task.should_verify = true);
+    select_scrubbed_tasks(&mut tasks, manifest, new_file_bytes);
     let (_, length) = file.get_name_and_length();
     let terms_roots = (base.terms_roots == manifest.terms_roots).then_some(trailer.terms_roots);
     let is_worthwhile = 100 * (length + added_bytes) <= max_length_percent * new_file_bytes;

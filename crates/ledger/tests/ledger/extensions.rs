@@ -70,6 +70,23 @@ fn append_only_the_changes_and_almost_nothing_while_idle() {
 }
 
 #[test]
+fn discard_a_file_that_is_truncated_to_an_earlier_trailer() {
+    let mut harness = create_operator();
+    let [(_, oldest), _] = read_files(&harness.disk).try_into().unwrap();
+    let expected = harness.disk.copy_files().load_state();
+    change_receipts(&mut harness, 0);
+    write_extension(&mut harness, 200).unwrap();
+    let (name, _) = read_files(&harness.disk).pop().unwrap();
+    let disk = harness.disk.copy_files();
+    disk.data
+        .create_file(&name)
+        .unwrap()
+        .append(&oldest)
+        .unwrap();
+    assert_eq!(disk.load_state(), expected);
+}
+
+#[test]
 fn write_a_new_file_at_the_length_limit() {
     let mut harness = create_operator();
     let full_length = read_files(&harness.disk)[0].1.len();

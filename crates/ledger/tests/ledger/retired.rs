@@ -310,6 +310,68 @@ fn find_a_damaged_file_that_nobody_reads() {
 }
 
 #[test]
+fn find_a_damaged_file_although_every_snapshot_starts_a_new_file() {
+    let mut harness = create_pruned_operator();
+    assert!(harness.disk.data.flip_bit(FILE_NAME, 800_000));
+    harness.execute_block(&[]);
+    let checkpoint = harness.end_period();
+    let writer = harness.reader.start_snapshot(&checkpoint, 0).unwrap();
+    writer.write_all_steps().unwrap();
+    assert_eq!(harness.reader.count_damaged_files(), 1);
+}
+
+#[test]
+fn write_snapshots_and_report_a_file_that_cannot_be_opened() {
+    let mut harness = create_pruned_operator();
+    harness.disk.data.set_inaccessible_file(Some(FILE_NAME));
+    cancel_old_receipts(&mut harness);
+    for _ in 0..2 {
+        harness.execute_block(&[]);
+        harness.write_snapshot();
+    }
+    assert_eq!(harness.reader.count_damaged_files(), 1);
+    let error = harness.reader.get_receipt(ReceiptId(101)).unwrap_err();
+    assert!(
+        matches!(error, LedgerError::CorruptRetired { .. }),
+        "{error}"
+    );
+}
+
+/// Returns a line with `label`, the name and the hash of each snapshot and retired file.
+fn hash_files(label: &str, disk: &Disk) -> String {
+    let names = ["snapshot-", "retired/"].map(|prefix| disk.data.list_files_with_prefix(prefix));
+    let lines = names.into_iter().flat_map(Result::unwrap).map(|name| {
+        let bytes = disk.data.open_file(&name).unwrap().unwrap().read_all();
+        format!("{label}/{name} {}\n", hash_parts(&[&bytes.unwrap()]))
+    });
+    lines.collect()
+}
+
+#[test]
+fn write_expected_snapshot_formats() {
+    let mut harness = create_pruned_operator();
+    let mut hashes = hash_files("new", &harness.disk);
+    harness.execute_block(&[]);
+    harness.write_snapshot();
+    for id in [100, 43_000] {
+        harness.expect_outcome(0, build_transfer(id, 0, 0), Outcome::Committed);
+    }
+    let checkpoint = harness.end_period();
+    let writer = harness.reader.start_snapshot(&checkpoint, 1_000).unwrap();
+    writer.write_all_steps().unwrap();
+    hashes += &hash_files("extended", &harness.disk);
+    hashes += &hash_files("assembled", &rebuild_operator(&harness).disk);
+    let path = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/tests/data/snapshot-hashes.txt"
+    );
+    if std::env::var_os("UPDATE_VECTORS").is_some() {
+        std::fs::write(path, &hashes).unwrap();
+    }
+    assert_eq!(hashes, std::fs::read_to_string(path).unwrap());
+}
+
+#[test]
 fn read_every_receipt_after_a_power_loss_at_any_operation_of_a_pruning() {
     let original = create_pruned_operator();
     for success_count in 0.. {

@@ -47,6 +47,7 @@ struct State {
     first_failing_operation: Option<u64>,
     capacity_bytes: Option<u64>,
     read_only_name: Option<String>,
+    inaccessible_name: Option<String>,
     should_fail_reads: bool,
 }
 
@@ -137,6 +138,11 @@ impl MemoryFileSystem {
         self.state.lock().read_only_name = name.map(str::to_owned);
     }
 
+    /// Makes `open_file` fail for `name`. `None` ends the fault.
+    pub fn set_inaccessible_file(&self, name: Option<&str>) {
+        self.state.lock().inaccessible_name = name.map(str::to_owned);
+    }
+
     /// While `should_fail`, every read fails as that of an unreadable sector does.
     pub fn set_read_failure(&self, should_fail: bool) {
         self.state.lock().should_fail_reads = should_fail;
@@ -225,6 +231,10 @@ impl FileSystem for MemoryFileSystem {
     }
 
     fn open_file(&self, name: &str) -> StorageResult<Option<Arc<dyn File>>> {
+        if self.state.lock().inaccessible_name.as_deref() == Some(name) {
+            let cause = ErrorKind::PermissionDenied.into();
+            return Err(StorageError::from_io("open", name, cause));
+        }
         Ok(self.open_handle(name, false))
     }
 
