@@ -22,6 +22,7 @@ use crate::{
     store::{Store, VerifiedSignature},
 };
 
+mod absence;
 mod inbound;
 mod loading;
 mod outbound;

@@ -7,8 +7,8 @@ use crate::{
     compound_faults,
 };
 
-/// What happens at the onset. Each applies to the same `f` operators, except for `Partition`.
-/// Beside a Byzantine fault, `Slow` takes half of them.
+/// What happens at the onset. Each applies to the same `f` operators, except for `Partition`
+/// and `SlowExecution`. Beside a Byzantine fault, `Slow` takes half of them.
 #[derive(Clone, Debug, PartialEq)]
 pub enum LoadFault {
     /// Suspends the processes for good, with their connections open.
@@ -16,6 +16,10 @@ pub enum LoadFault {
     /// Starts this many busy threads on each machine.
     Slow {
         competing_thread_count: u64,
+    },
+    /// Makes one honest operator need this much CPU time for the execution of a request.
+    SlowExecution {
+        execution_ns: u64,
     },
     /// Accepts clients' requests and does not submit them.
     DroppedRequests,
@@ -77,6 +81,14 @@ const INVALID_VOTES: FaultKind = FaultKind::InvalidVotes(Forgery {
 
 const INVALID_LANE: FaultKind = FaultKind::FaultyLane(LaneMode::InvalidSignatures);
 
+/// The honest member executes 18,000 requests a second.
+const SLOW_SIGNER: [LoadFault; 2] = [
+    LoadFault::Byzantine(FaultKind::WithheldShares(WithholdingMode::AllPeers)),
+    LoadFault::SlowExecution {
+        execution_ns: 55_000,
+    },
+];
+
 fn find_conditions(name: &str) -> Option<(Hardware, Vec<LoadFault>)> {
     use LoadFault::*;
     let slow = Slow {
@@ -118,6 +130,7 @@ fn find_conditions(name: &str) -> Option<(Hardware, Vec<LoadFault>)> {
                 WithholdingMode::AllPeers,
             ))],
         ),
+        "slow-signer" => (Hardware::REFERENCE, SLOW_SIGNER.to_vec()),
         "subset-after-ban" => (
             Hardware::REFERENCE,
             vec![
@@ -148,7 +161,7 @@ fn find_conditions(name: &str) -> Option<(Hardware, Vec<LoadFault>)> {
 }
 
 impl LoadTest {
-    pub const CASE_NAMES: [&str; 28] = [
+    pub const CASE_NAMES: [&str; 29] = [
         "healthy",
         "frozen",
         "degraded",
@@ -168,6 +181,7 @@ impl LoadTest {
         "response-flood",
         "stall",
         "withheld-votes",
+        "slow-signer",
         "subset-after-ban",
         "tunneled",
         "tunneled-frozen",

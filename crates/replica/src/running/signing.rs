@@ -76,5 +76,8 @@ impl Running {
                 }
             }
         }
+        if let Some(consensus) = &mut self.consensus {
+            consensus.set_share_absence(self.signer.find_share_absence(now));
+        }
     }
 }

@@ -284,6 +284,7 @@ impl LoadRun<'_> {
         }
         tracing::warn!(faulty = ?self.faulty, "faults start");
         let byzantine = self.cluster.scenario.list_byzantine_operators();
+        let last_honest = self.iterate_honest_operators().last();
         for fault in &self.test.faults {
             let (cluster, indices) = (
                 &mut self.cluster,
@@ -302,6 +303,10 @@ impl LoadRun<'_> {
                         .get_resources()
                         .set_competing_threads(index, competing_thread_count)
                 }),
+                LoadFault::SlowExecution { execution_ns } => {
+                    let index = last_honest.expect("most operators are honest").0.into();
+                    (cluster.get_resources()).set_execution_cost(index, execution_ns)
+                }
                 LoadFault::DroppedRequests => {
                     cluster.writes.dropping_operators = self.faulty.clone()
                 }

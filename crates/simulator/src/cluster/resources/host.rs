@@ -27,6 +27,8 @@ pub(super) enum TaskResult {
 pub(super) struct Host {
     pub cpu: Cpu<TaskResult>,
     pub cost_percent: u64,
+    /// See `Hardware::execution_ns`.
+    pub execution_ns: u64,
     /// When the last part of a snapshot is on the disk.
     pub disk_busy_until_ms: u64,
     /// What a `FaultKind::Slow` adds to each `fsync`.
@@ -55,6 +57,7 @@ impl Host {
         let [rank, max_rank] = [index + 1, machine_count].map(|rank| (rank as u64).pow(3));
         Self {
             cost_percent: min_percent + (max_percent - min_percent) * rank / max_rank,
+            execution_ns: hardware.execution_ns,
             uncharged_packet_ns: 0,
             cpu: Cpu::new(hardware.cpu_millicores, hardware.worker_weight_percent),
             disk_busy_until_ms: 0,
@@ -98,6 +101,10 @@ impl Resources {
 
     pub fn set_competing_threads(&mut self, index: usize, thread_count: u64) {
         self.hosts[index].cpu.competing_thread_count = thread_count;
+    }
+
+    pub fn set_execution_cost(&mut self, index: usize, execution_ns: u64) {
+        self.hosts[index].execution_ns = execution_ns;
     }
 
     /// Limits the process at `index` to `millicores`, and delays each of its syncs.

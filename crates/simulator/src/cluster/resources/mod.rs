@@ -182,7 +182,7 @@ impl Cluster<'_> {
         let height = digests.last().map(|digest| digest.record.height);
         let charged_height =
             std::mem::replace(&mut self.get_host(index).charged_height, height).or(height);
-        let request_ns = self.get_resources().hardware.execution_ns;
+        let request_ns = self.get_host(index).execution_ns;
         let records = digests.iter().rev().map(|digest| digest.record);
         for record in records.take_while(|record| Some(record.height) > charged_height) {
             self.meter.charge_execution(record.results.size, request_ns);

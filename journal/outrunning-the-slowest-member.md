@@ -1,0 +1,47 @@
+# Commits faster than the slowest needed signer
+
+## Problem
+
+Degraded scenario 9008 on 100 machines, at 30,000 transfers a second (commit 3bc731b5), broke promise 5 and had a p99 of 11 s. 17 operators were
+killed and 16 voted but withheld their shares, so each checkpoint needed all 67 honest ones. The host of one of those took 1.6 to 2.4 of its 3 cores,
+and it ended 100 blocks behind. The faulty members' votes and reports kept every quorum from looking saturated. After 10 s without a checkpoint, all
+honest operators refused writes for 6 s, until the faults ended.
+
+The simulator's case `slow-signer` reproduces it: `f` members withhold their shares, and one honest member executes 18,000 of 30,000 requests a second.
+With 7 operators the lag grew by 1.3 s in each period, and after 12 s no checkpoint arrived until the load ended (lag 35 s).
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A late checkpoint counts as saturation, and nothing else | Rejected on paper. The estimate becomes the processed rate, and the window has 2.5 times that. Only slow votes throttle, and here none is slow. |
+| Reports count only from members whose shares arrive | Rejected on paper. In a signing outage no batch would become ready, and a resharing needs batches. |
+| Checkpoints alone control the rate | Rejected on paper. Their feedback takes 3 s, in which the clients' backlog commits at 80,000/s. |
+| An overdue checkpoint lowers the estimate, and makes the signers' reported execution delays count | Chosen. The reports arrive several times a second, and have no effect without that checkpoint. |
+
+## Tuning
+
+`slow-signer` with 7 operators and an honest first leader, and scenarios 201 and 9008 with 25. Their block proofs had a median of 0.82 s before.
+
+| Variant | Result |
+|---|---|
+| A wait of 400 ms starts the limit; a delay costs a quarter in each round; growth as usual | It oscillated between 4,000 and 84,000/s; lag 5.4 s. |
+| Growth by 1/32 until the evidence expires after 30 s | The backlog flooded in at the expiry; lag 17 s in 2 of 4 seeds. |
+| Then by 1/128 | Lag under 3 s in 11 of 12 seeds, but the scenarios' median rose to 7.3 and 7.9 s. Their short freezes probably cut the estimate faster than it grew. |
+| Only a wait of 1 s starts it, and only delays over 600 or 900 ms count | Scenarios unchanged (600 ms); later lags of up to 5.3 s. |
+| Delays over 300 ms cost 1/16; growth by 1/256 after the expiry | Scenarios unchanged, and their p99 is 1.9 and 2.0 s even if 400 ms start the limit. One later lag of 3.02 s in 8 seeds. |
+| **A wait of 400 ms also renews a limit that exists** | Adopted. |
+| Voters also delay a proposal's batches by 150 ms | No effect on a faulty leader's rate, at twice the latency. Not adopted. |
+
+## Results
+
+Seeds 0 to 11 of the tuning, 90 s each: 13,600 to 15,700 requests a second, and no commit gap over 0.9 s. The lag peaks at 3.1 to 3.8 s after the onset.
+From 8 s after it, the lag is at most 2.9 s in 11 seeds and 3.8 s in one. The excess load is refused or expires. Nothing was measured on real machines.
+
+## Not done
+
+- A faulty leader orders faulty lanes at any rate, and voters verify what it proposes. The lag then grows as before. A bound needs a voting rule.
+- Faulty members can sign until a slow member is far behind, and then stop. Its backlog delays checkpoints, since nobody can tell it from a faulty one before.
+- An honest member sends no share of a period whose signature it has. If it really causes an overdue checkpoint, faulty members can from then on send it each
+  signature early and report delays. That holds the estimate at its minimum until 30 s after the last wait of 400 ms, and slows its recovery.
+- The minimal estimate still commits about 5,000 requests a second, so a slower signer falls behind.
