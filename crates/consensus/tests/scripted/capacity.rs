@@ -144,6 +144,19 @@ fn lower_the_estimate_only_after_an_overdue_checkpoint_that_needs_a_delayed_memb
 }
 
 #[test]
+#[should_panic(expected = "known issue: false delays lower the rate after an overdue checkpoint")]
+fn ignore_false_delays_while_checkpoints_complete_without_an_honest_share() {
+    let mut registry = LoadedRegistry::start();
+    registry.delayed = &[2];
+    let previous = registry.run_with_absence(true, 0b110, 2);
+    let actual = registry.run_with_absence(false, 0b010, 100);
+    assert!(
+        actual >= previous,
+        "known issue: false delays lower the rate after an overdue checkpoint: {actual} bytes"
+    );
+}
+
+#[test]
 fn ignore_reported_delays_30_s_after_an_overdue_checkpoint() {
     let mut registry = LoadedRegistry::start();
     registry.delayed = &[2];
