@@ -60,6 +60,8 @@ pub(crate) struct Lane {
     /// The start and the length of the last penalty for a fork; 0 without any.
     forked_ms: u64,
     fork_penalty_ms: u64,
+    /// The last sequence that was known when the penalty last grew.
+    penalized_sequence: u64,
     /// When the longest penalty for the last accepted evidence would end.
     pub max_penalty_end_ms: u64,
     fork_evidence: Option<ForkEvidence>,
@@ -152,9 +154,13 @@ impl Lane {
         {
             return;
         }
-        let is_repeated = now_ms < self.forked_ms + 2 * penalty_ms.end;
-        let increased_ms = u64::from(is_repeated) * 4 * self.fork_penalty_ms;
-        self.fork_penalty_ms = increased_ms.clamp(penalty_ms.start, penalty_ms.end);
+        // One restored disk can fork several sequences, which then only renew its penalty.
+        if !self.is_forked(now_ms) || sequence > self.penalized_sequence {
+            let is_repeated = now_ms < self.forked_ms + 2 * penalty_ms.end;
+            let increased_ms = u64::from(is_repeated) * 4 * self.fork_penalty_ms;
+            self.fork_penalty_ms = increased_ms.clamp(penalty_ms.start, penalty_ms.end);
+            self.penalized_sequence = self.held_sequence.max(sequence);
+        }
         (self.forked_ms, self.fork_evidence) = (now_ms, Some(*evidence));
     }
 

@@ -9,7 +9,10 @@ fn keep_every_promise_in_the_fixed_seeds() {
     // In seed 1077, the backfill finds an altered block that no replay has executed.
     // In seeds 20010204 and 20014415, execution appends to terms that have become corrupt.
     // In seed 50015352, a write goes to three faulty operators in a row.
-    for seed in (0..60).chain([1_077, 26_860, 42_015, 20_010_204, 20_014_415, 50_015_352]) {
+    // In seed 60008126, one restored disk forks two sequences of its lane.
+    for seed in (0..60).chain([
+        1_077, 26_860, 42_015, 20_010_204, 20_014_415, 50_015_352, 60_008_126,
+    ]) {
         run_scenario(&Scenario::generate(seed, None)).unwrap_or_else(|error| panic!("{error}"));
     }
 }
