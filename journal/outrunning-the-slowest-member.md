@@ -17,7 +17,7 @@ With 7 operators the lag grew by 1.3 s in each period, and after 12 s no checkpo
 | A late checkpoint counts as saturation, and nothing else | Rejected on paper. The estimate becomes the processed rate, and the window has 2.5 times that. Only slow votes throttle, and here none is slow. |
 | Reports count only from members whose shares arrive | Rejected on paper. In a signing outage no batch would become ready, and a resharing needs batches. |
 | Checkpoints alone control the rate | Rejected on paper. Their feedback takes 3 s, in which the clients' backlog commits at 80,000/s. |
-| An overdue checkpoint lowers the estimate, and makes the signers' reported execution delays count | Chosen. The reports arrive several times a second, and have no effect without that checkpoint. |
+| An overdue checkpoint lowers the estimate, and makes the signers' reported execution delays count | Built, and then removed. The reports arrive several times a second, and have no effect without that checkpoint. |
 
 ## Tuning
 
@@ -30,7 +30,7 @@ With 7 operators the lag grew by 1.3 s in each period, and after 12 s no checkpo
 | Then by 1/128 | Lag under 3 s in 11 of 12 seeds, but the scenarios' median rose to 7.3 and 7.9 s. Their short freezes probably cut the estimate faster than it grew. |
 | Only a wait of 1 s starts it, and only delays over 600 or 900 ms count | Scenarios unchanged (600 ms); later lags of up to 5.3 s. |
 | Delays over 300 ms cost 1/16; growth by 1/256 after the expiry | Scenarios unchanged, and their p99 is 1.9 and 2.0 s even if 400 ms start the limit. One later lag of 3.02 s in 8 seeds. |
-| **A wait of 400 ms also renews a limit that exists** | Adopted. |
+| **A wait of 400 ms also renews a limit that exists** | Built. |
 | Voters also delay a proposal's batches by 150 ms | No effect on a faulty leader's rate, at twice the latency. Not adopted. |
 
 ## Results
@@ -38,10 +38,19 @@ With 7 operators the lag grew by 1.3 s in each period, and after 12 s no checkpo
 Seeds 0 to 11 of the tuning, 90 s each: 13,600 to 15,700 requests a second, and no commit gap over 0.9 s. The lag peaks at 3.1 to 3.8 s after the onset.
 From 8 s after it, the lag is at most 2.9 s in 11 seeds and 3.8 s in one. The excess load is refused or expires. Nothing was measured on real machines.
 
-## Not done
+## What it left open
 
 - A faulty leader orders faulty lanes at any rate, and voters verify what it proposes. The lag then grows as before. A bound needs a voting rule.
 - Faulty members can sign until a slow member is far behind, and then stop. Its backlog delays checkpoints, since nobody can tell it from a faulty one before.
 - An honest member sends no share of a period whose signature it has. If it really causes an overdue checkpoint, faulty members can from then on send it each
   signature early and report delays. That holds the estimate at its minimum until 30 s after the last wait of 400 ms, and slows its recovery.
 - The minimal estimate still commits about 5,000 requests a second, so a slower signer falls behind.
+
+## Decision
+
+The mechanism is commit 61666895, and 8da1ca53 has the test of its hazard. **We removed it again.** It breaks a requirement: faulty members must not be able to lower the
+admitted rate by false reports, and with it `f` of them can hold that rate at 1% after a single overdue checkpoint. In exchange it helped only under an honest leader,
+only from 8 s after the onset, and only where an honest machine is too slow for the load, which the guarantees do not cover. The simulator's case and its tests stay, as expected failures.
+
+The next attempt should let an honest member send its share of a period that is already signed, so that an absent share is evidence, and bound a faulty leader's rate in the
+voting rule. Both need a model check.

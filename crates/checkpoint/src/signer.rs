@@ -22,7 +22,6 @@ use crate::{
     store::{Store, VerifiedSignature},
 };
 
-mod absence;
 mod inbound;
 mod loading;
 mod outbound;

@@ -124,27 +124,3 @@ fn combine_block_without_searching_for_suspects_of_periods() {
         3
     );
 }
-
-#[test]
-fn report_absent_shares_and_overdue_checkpoints() {
-    let (mut network, _) = create_network(|from, _| from >= FAULTY_COUNT);
-    let find_absence = |network: &Network| {
-        let absence = (network.operators[20].signer).find_share_absence(network.now);
-        (absence.is_checkpoint_overdue, absence.absent_members)
-    };
-    let (faulty, slow) = ((1 << FAULTY_COUNT) - 1, MEMBER_COUNT - 1);
-    network.seal_periods(0..MEMBER_COUNT, 0..1);
-    network.run_for(2_000);
-    assert_eq!(find_absence(&network), (false, faulty));
-    network.seal_periods(0..slow, 1..2);
-    network.run_for(900);
-    let signer = &network.operators[20].signer;
-    assert!(signer.find_share_absence(network.now).is_checkpoint_late);
-    assert_eq!(find_absence(&network), (false, faulty));
-    network.run_for(200);
-    let expected = (true, faulty | 1 << slow);
-    assert_eq!(find_absence(&network), expected);
-    network.seal_periods(slow..MEMBER_COUNT, 1..2);
-    network.run_for(1_000);
-    assert_eq!(find_absence(&network), (false, faulty));
-}

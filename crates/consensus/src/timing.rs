@@ -98,9 +98,6 @@ pub(crate) struct Timing {
     pub max_verification_delay_ms: u64,
     /// An operator is saturated after a write that takes this much longer than the shortest recent one.
     pub max_write_excess_ms: u64,
-    /// Time after an overdue checkpoint in which the signers' execution delays lower the capacity. An
-    /// honest member sends no share of a period that is already signed, so absence alone is no evidence.
-    pub overdue_lifetime_ms: u64,
     /// Time over which the committed rate and the capacity are measured.
     pub load_ms: u64,
     /// A batch holds at most this much time of an equal share.
@@ -185,7 +182,6 @@ impl Timing {
             max_execution_delay_ms: timeout_ms / 2,
             max_write_excess_ms: timeout_ms.max(PERIOD_MS * 3 / 10) / 5,
             max_verification_delay_ms: PERIOD_MS / 10,
-            overdue_lifetime_ms: 15 * PERIOD_MS,
             load_ms: PERIOD_MS,
             max_batch_ms: timeout_ms / 3,
             job_ms: PERIOD_MS / 100..PERIOD_MS / 40,

@@ -23,17 +23,6 @@ pub enum Recipient {
     All,
 }
 
-/// What an operator's signer tells its flow control.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct ShareAbsence {
-    /// Whether a recent period is unsigned 400 ms after this operator has sealed it.
-    pub is_checkpoint_late: bool,
-    /// Whether a period is unsigned a second after this operator has sealed it.
-    pub is_checkpoint_overdue: bool,
-    /// Bitmap of the members whose shares of the latest periods are missing or invalid.
-    pub absent_members: u128,
-}
-
 /// The connection that carries a peer message, so that large messages never delay small ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Channel {

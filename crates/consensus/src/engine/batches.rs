@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use vidalia_types::{
-    Batch, BatchDigest, Now, ParsedBatch, ShareAbsence,
+    Batch, BatchDigest, Now, ParsedBatch,
     limits::{MAX_BATCH_BYTES, MAX_BLOCK_BATCHES},
     split_payload,
 };
@@ -95,11 +95,6 @@ impl Consensus {
     /// waits for reports.
     pub(super) fn get_verification_delay_ms(&self) -> u64 {
         u64::from(self.is_execution_behind()) * self.context.timing.slow_round_ms
-    }
-
-    /// Reports which members the checkpoints cannot rely on; see `Capacity::update_signing_limit`.
-    pub fn set_share_absence(&mut self, absence: ShareAbsence) {
-        self.capacity.share_absence = absence;
     }
 
     /// Updates the two estimates of flow control: the rate of the own link, and that of the quorum.

@@ -20,8 +20,6 @@ struct LoadedRegistry {
     harness: Harness,
     parent: Option<Block>,
     request: Vec<u8>,
-    /// The members that report an execution delay of 1 s.
-    delayed: &'static [u16],
 }
 
 impl LoadedRegistry {
@@ -30,7 +28,6 @@ impl LoadedRegistry {
         let mut registry = Self {
             harness: Harness::start_fresh(3),
             parent: None,
-            delayed: &[],
             request: build_request(0, BATCH_BYTES - 4 - build_request(0, 0).len()),
         };
         assert_eq!(registry.run_rounds(25, &[0, 1, 2], &[]), FULL_BACKLOG);
@@ -54,7 +51,6 @@ impl LoadedRegistry {
                     held_sequences: vec![index, 0, 0, 0],
                     is_voting: true,
                     is_saturated: saturated.contains(reporter),
-                    execution_delay_ms: 1_000 * u16::from(self.delayed.contains(reporter)),
                     ..Progress::default()
                 };
                 harness.deliver_message(*reporter, Body::Progress(progress));
@@ -63,20 +59,6 @@ impl LoadedRegistry {
             self.parent = Some(block);
         }
         harness.consensus.get_backlog_limit()
-    }
-
-    fn run_with_absence(
-        &mut self,
-        is_checkpoint_overdue: bool,
-        absent_members: u128,
-        round_count: usize,
-    ) -> usize {
-        self.harness.consensus.set_share_absence(ShareAbsence {
-            is_checkpoint_late: is_checkpoint_overdue,
-            is_checkpoint_overdue,
-            absent_members,
-        });
-        self.run_rounds(round_count, &[0, 1, 2], &[])
     }
 
     fn is_reporting_saturation(&mut self) -> bool {
@@ -121,59 +103,6 @@ fn admit_the_processed_rate_and_no_less_however_long_a_quorum_reports_saturation
         }
         assert_eq!(registry.run_rounds(18, &[0, 1, 2], &[]), FULL_BACKLOG);
     }
-}
-
-#[test]
-fn lower_the_estimate_only_after_an_overdue_checkpoint_that_needs_a_delayed_member() {
-    let cases: [(bool, u128, &[u16], bool); 5] = [
-        (true, 0b100, &[1], true),
-        // One faulty member withholds its shares, reports a delay, or does both.
-        (true, 0b100, &[], false),
-        (true, 0b000, &[2], false),
-        (true, 0b100, &[2], false),
-        // It can also complete each checkpoint before member 1 sends a share.
-        (false, 0b010, &[2], false),
-    ];
-    for (was_overdue, absent_members, delayed, expected_decrease) in cases {
-        let mut registry = LoadedRegistry::start();
-        registry.delayed = delayed;
-        let previous = registry.run_with_absence(was_overdue, 0b110, 2);
-        let actual = registry.run_with_absence(false, absent_members, 5);
-        assert_eq!(actual < previous, expected_decrease, "{previous}, {actual}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "known issue: false delays lower the rate after an overdue checkpoint")]
-fn ignore_false_delays_while_checkpoints_complete_without_an_honest_share() {
-    let mut registry = LoadedRegistry::start();
-    registry.delayed = &[2];
-    let previous = registry.run_with_absence(true, 0b110, 2);
-    let actual = registry.run_with_absence(false, 0b010, 100);
-    assert!(
-        actual >= previous,
-        "known issue: false delays lower the rate after an overdue checkpoint: {actual} bytes"
-    );
-}
-
-#[test]
-fn ignore_reported_delays_30_s_after_an_overdue_checkpoint() {
-    let mut registry = LoadedRegistry::start();
-    registry.delayed = &[2];
-    registry.run_with_absence(true, 0b110, 2);
-    let min_backlog = registry.run_with_absence(false, 0b010, 290);
-    assert_eq!(min_backlog, FULL_BACKLOG / 100);
-    assert!(registry.run_with_absence(false, 0b010, 20) > min_backlog);
-}
-
-#[test]
-fn recover_slowly_from_an_overdue_checkpoint_until_all_shares_arrive() {
-    let mut registry = LoadedRegistry::start();
-    let min_backlog = registry.run_with_absence(true, 0b110, 30);
-    assert_eq!(min_backlog, FULL_BACKLOG / 100);
-    let actual = registry.run_with_absence(false, 0b100, 20);
-    assert!((min_backlog * 3 / 2..2 * min_backlog).contains(&actual));
-    assert_eq!(registry.run_with_absence(false, 0, 25), FULL_BACKLOG);
 }
 
 #[test]

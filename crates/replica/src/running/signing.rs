@@ -76,8 +76,5 @@ impl Running {
                 }
             }
         }
-        if let Some(consensus) = &mut self.consensus {
-            consensus.set_share_absence(self.signer.find_share_absence(now));
-        }
     }
 }
