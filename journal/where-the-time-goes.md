@@ -132,3 +132,38 @@ Cost of the series: 126 core-hours, of which 15 were lost to a timeout of our sc
 
 Since 3bc731b5, the refusal of reads, the uplink's ramp and the response to a member that falls behind have changed. Does scenario 9008 now hold on real machines, does a
 scenario that nobody has tuned on (41015, drawn at random before its faults were seen), and do 125,000 fresh proofs a second delay the writes?
+
+## With the signing limit (61666895)
+
+A third set of machines, all with IFMA. This commit has the limit of outrunning-the-slowest-member.md, which was removed while the series ran, so **the current code has not been measured
+on 100 machines**. In the simulator the limit changes none of these runs. Times are p50; p99.
+
+| | Healthy, 30 s | Healthy beside 125,000 proofs/s, 20 s | Scenario 9008 | Scenario 41015 |
+|---|---|---|---|---|
+| Submission to own batch sent | 44; 105 | 48; 117 | 222; 446 | 246; 1,962 |
+| To the proposal | 60; 140 | 69; 153 | 215; 639 | 404; 2,848 |
+| To its certificate | 75; 94 | 83; 100 | 154; 264 | 239; 819 |
+| To the commit at the leader | 78; 104 | 87; 118 | 150; 261 | 239; 1,139 |
+| To the first block signature | 70; 117 | 78; 133 | 154; 358 | 229; 1,492 |
+| To the signature at the owner | 12; 42 | 14; 47 | 26; 424 | 22; 90 |
+| Acknowledgment, median driver | 418; 582 | 472; 771 | 965; 6,975 | 4,421; 22,309 |
+| The same, worst driver | 457; 894 | 1,027; 3,638 | 1,266; 7,362 | 4,712; 24,364 |
+| **Submit to block proof**, median driver | 485; 677 | 556; 937 | 1,131; 7,141 | 7,879; 25,509 |
+| The same, worst driver | 553; **1,217** | 1,709; 5,499 | 1,619; **7,603** | 8,582; **26,353** |
+| Nonce read p99, median and worst driver | 618, 859 | 1,089, 3,153 | 3,943, 4,455 | 14,220, 14,761 |
+| Maximum lag; honest leaders replaced | 627; 0 | 1,123; 0 | **3,674**; 0 | 2,384; **6** |
+| Committed per second; unknown outcomes | 29,865; 0 | 29,235; 0 | 30,390; 0 | 26,706; **27,132** |
+| Greatest steal of an honest machine, cores | 1.69 | 1.84 | 1.64 | 1.72 |
+
+**The worst driver measures its own machine as much as the registry.** In both healthy series the median driver met all three requirements (block proof 722 and 677 ms,
+acknowledgment 597 and 582, nonce 629 and 618), and the worst missed two or three.
+
+**Reads.** Each driver also ran a mirror and a read generator. The operators' stages rose by 40 ms in all. Of 2,500,608 proofs, 111,360 failed with "the answer has no proof", all at two drivers. The
+mirrors need machines of their own before this says anything about the target.
+
+**Scenario 9008** kept a median of 0.7 to 1.3 s in the sampled seconds up to 54, and stalled in the last burst. **Scenario 41015** took 3.7 s at p99 in its first half. In the second, 33 members send invalid votes,
+withhold their shares from odd peers and drop nonces; the median then stayed at 10 to 16 s while the median operator computed on 0.8 cores and a whole core was idle. Neither is analyzed. Idle machines with refused clients
+fit the removed limit, since withheld shares are its trigger, but the simulator shows the same 3.4 s with and without it, and the rounds' p99 of 0.8 to 1.1 s and six replaced leaders point at voting too.
+That is the next thing to run and to read.
+
+Cost of the series: 101 core-hours.

@@ -76,9 +76,10 @@ def parse_operator_id(path: Path) -> int:
 def read_trace(path: Path) -> Trace:
     trace = Trace(parse_operator_id(path))
     with lzma.open(path, "rt") as lines:
-        for line in lines:
+        # The last line of a running operator's log may be incomplete.
+        for line in list(lines)[:-1]:
             timestamp, marker, event = line.partition(MARKER)
-            if marker and line.endswith("\n"):
+            if marker:
                 name, *pairs = event.split()
                 time_ms = datetime.fromisoformat(timestamp).timestamp() * 1000
                 trace.record_event(time_ms, name, dict(pair.split("=") for pair in pairs))
