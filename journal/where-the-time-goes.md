@@ -167,3 +167,7 @@ fit the removed limit, since withheld shares are its trigger, but the simulator 
 That is the next thing to run and to read.
 
 Cost of the series: 101 core-hours.
+
+## The fourth question
+
+Does scenario 41015 fail without the removed limit, and which other causes do three scenarios show that were drawn at random (463756, 897209, 669832)? The simulator shows none of the real failures, so cures need real traces.
