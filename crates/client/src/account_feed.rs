@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use vidalia_types::{
-    Height, Period, ReceiptId,
+    Height, Period, ReceiptId, SiteId,
     queries::{Change, ChangePage, PageQuery, SuspendedSites, get_cursor_height},
 };
 use vidalia_verify::{AccountTracker, PortfolioProof, SiteChange};
@@ -40,11 +40,7 @@ impl Client {
     ) -> Result<AccountUpdate, ReadError> {
         let mut advanced = tracker.clone();
         let changes = self.poll_account_changes(&mut advanced).await?;
-        // A long feed can outlast the state of the checkpoint at which it ends.
-        let period = self.fetch_latest_checkpoint().await?.period;
-        let path = format!("/v1/sites/suspended?period={period}&wait_ms={WAIT_MS}");
-        let suspended = self.fetch_agreed_json(&path, |list: SuspendedSites| list.sites);
-        let site_changes = advanced.apply_suspended_sites(&BTreeSet::from_iter(suspended.await?));
+        let site_changes = advanced.apply_suspended_sites(&self.fetch_suspended_sites().await?);
         *tracker = advanced;
         Ok(AccountUpdate {
             changes,
@@ -58,19 +54,10 @@ impl Client {
         &self,
         tracker: &mut AccountTracker,
     ) -> Result<Vec<Change>, ReadError> {
-        let query = PageQuery {
-            cursor: Some(tracker.cursor),
-            limit: Some(1),
-        };
-        let path =
-            build_changes_path(query, &tracker.build_filter()) + &format!("&wait_ms={WAIT_MS}");
-        // The long poll decides only when to read, so any answer or failure ends it.
-        let long_poll = self.fetch_operator_json::<ChangePage>(rand::random::<u16>().into(), &path);
-        tokio::time::timeout(Duration::from_millis(WAIT_MS + 1_000), long_poll)
-            .await
-            .ok();
+        self.wait_for_change(tracker).await;
         let (last_height, period) = self.fetch_height_and_period(ProofTarget::Current).await?;
-        self.advance_tracker(tracker, last_height, period).await
+        self.advance_tracker(tracker, (last_height, period), usize::MAX)
+            .await
     }
 
     /// Advances `tracker` to a current portfolio proof, compares the two, and restarts `tracker` at
@@ -84,7 +71,11 @@ impl Client {
             .await?;
         let proof = &portfolio.receipts;
         let changes = self
-            .advance_tracker(tracker, proof.state.height, Some(proof.checkpoint.period))
+            .advance_tracker(
+                tracker,
+                (proof.state.height, Some(proof.checkpoint.period)),
+                usize::MAX,
+            )
             .await?;
         let reported_sites = tracker.suspended_sites.clone();
         let mismatches = tracker.reconcile_portfolio(&portfolio);
@@ -98,11 +89,38 @@ impl Client {
         })
     }
 
-    async fn advance_tracker(
+    /// Returns the sites that are suspended at the latest checkpoint, as more members state than can be faulty.
+    pub async fn fetch_suspended_sites(&self) -> Result<BTreeSet<SiteId>, ReadError> {
+        // A long feed can outlast the state of the checkpoint at which it ends.
+        let period = self.fetch_latest_checkpoint().await?.period;
+        let path = format!("/v1/sites/suspended?period={period}&wait_ms={WAIT_MS}");
+        let suspended = self.fetch_agreed_json(&path, |list: SuspendedSites| list.sites);
+        Ok(BTreeSet::from_iter(suspended.await?))
+    }
+
+    /// Waits up to 5 s until one operator states that a change may follow the cursor of `tracker`.
+    pub async fn wait_for_change(&self, tracker: &AccountTracker) {
+        let query = PageQuery {
+            cursor: Some(tracker.cursor),
+            limit: Some(1),
+        };
+        let path =
+            build_changes_path(query, &tracker.build_filter()) + &format!("&wait_ms={WAIT_MS}");
+        // The long poll decides only when to read, so any answer or failure ends it.
+        let long_poll = self.fetch_operator_json::<ChangePage>(rand::random::<u16>().into(), &path);
+        tokio::time::timeout(Duration::from_millis(WAIT_MS + 1_000), long_poll)
+            .await
+            .ok();
+    }
+
+    /// Advances `tracker` to `last_height`, or to the end of the page that gives it `change_count`
+    /// changes, and returns those. [`Client::fetch_height_and_period`] gives the pair. After an error,
+    /// `tracker` is unchanged.
+    pub async fn advance_tracker(
         &self,
         tracker: &mut AccountTracker,
-        last_height: Height,
-        period: Option<Period>,
+        (last_height, period): (Height, Option<Period>),
+        change_count: usize,
     ) -> Result<Vec<Change>, ReadError> {
         if get_cursor_height(tracker.cursor) > last_height.get_next() {
             // The operators refuse such a cursor if it is of lost blocks.
@@ -120,7 +138,7 @@ impl Client {
         }
         let (mut advanced, mut changes) = (tracker.clone(), Vec::new());
         let mut filter = advanced.build_filter();
-        while get_cursor_height(advanced.cursor) <= last_height {
+        while get_cursor_height(advanced.cursor) <= last_height && changes.len() < change_count {
             let query = PageQuery {
                 cursor: Some(advanced.cursor),
                 limit: Some(PAGE_LENGTH),

@@ -2,8 +2,8 @@
 
 use vidalia_crypto::SigningKey;
 use vidalia_types::{
-    AccountId, Authority, Deal, LegSignature, REQUEST_NAMESPACE, RegistryId, SystemKey,
-    SystemProof, SystemRecord, compute_request_id, encode, get_fault_limit, get_quorum,
+    AccountId, Authority, Deal, LegSignature, PublicKey, REQUEST_NAMESPACE, RegistryId, RequestId,
+    SystemKey, SystemProof, SystemRecord, compute_request_id, encode, get_fault_limit, get_quorum,
     queries::{PastResult, RequestHistory},
 };
 use vidalia_verify::Freshness;
@@ -13,6 +13,21 @@ use crate::{
     read_exchange::Read, transport::parse_json,
 };
 
+/// Returns the index of each leg that `account` has in `deal`, and the id that `key` signs for it.
+pub fn list_leg_requests(
+    registry_id: &RegistryId,
+    deal: &Deal,
+    account: AccountId,
+    key: &PublicKey,
+) -> Vec<(u8, RequestId)> {
+    let id = deal.compute_id();
+    let legs = (deal.legs.iter().zip(0..=u8::MAX)).filter(|(leg, _)| leg.account == account);
+    Vec::from_iter(legs.map(|(leg, leg_index)| {
+        let body = encode(&leg.build_body(id, leg_index.into()));
+        (leg_index, compute_request_id(registry_id, key, &body))
+    }))
+}
+
 /// Returns the signatures of `key` on all legs that `account` has in `deal`.
 pub fn sign_legs(
     registry_id: &RegistryId,
@@ -20,18 +35,16 @@ pub fn sign_legs(
     account: AccountId,
     key: &SigningKey,
 ) -> Vec<LegSignature> {
-    let id = deal.compute_id();
-    let legs = (deal.legs.iter().zip(0..=u8::MAX)).filter(|(leg, _)| leg.account == account);
-    Vec::from_iter(legs.map(|(leg, leg_index)| {
-        let body = encode(&leg.build_body(id, leg_index.into()));
-        let request_id = compute_request_id(registry_id, &key.get_public_key(), &body);
-        LegSignature {
-            leg_index,
-            key: key.get_public_key(),
-            request_id,
-            signature: key.sign(REQUEST_NAMESPACE, &request_id.0),
-        }
-    }))
+    let legs = list_leg_requests(registry_id, deal, account, &key.get_public_key());
+    Vec::from_iter(
+        legs.into_iter()
+            .map(|(leg_index, request_id)| LegSignature {
+                leg_index,
+                key: key.get_public_key(),
+                request_id,
+                signature: key.sign(REQUEST_NAMESPACE, &request_id.0),
+            }),
+    )
 }
 
 /// What more members than can be faulty state about the commit of a deal.

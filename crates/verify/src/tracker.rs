@@ -51,6 +51,25 @@ fn build_template(change: &Change) -> Option<Receipt> {
 }
 
 impl AccountTracker {
+    /// Continues from stored `receipts`, which `account` had before `cursor`.
+    pub fn new(
+        account: AccountId,
+        cursor: u64,
+        cursor_period: Option<Period>,
+        receipts: impl IntoIterator<Item = Receipt>,
+    ) -> Self {
+        Self {
+            account,
+            cursor,
+            cursor_period,
+            receipts: BTreeMap::from_iter(
+                receipts.into_iter().map(|receipt| (receipt.id, receipt)),
+            ),
+            suspended_sites: BTreeSet::new(),
+            gaps: BTreeSet::new(),
+        }
+    }
+
     /// Starts at the verified `portfolio`.
     pub fn from_portfolio(portfolio: &PortfolioProof) -> Self {
         let receipts = portfolio.receipts.iterate_receipts();

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt::Display, str::FromStr};
 
 use tokio::time::Instant;
 use vidalia_book::{Amount, get_issue_unit, parse_terms};
-use vidalia_client::{Client, ProofTarget};
+use vidalia_client::{Client, ProofTarget, ReadError};
 use vidalia_types::{
     AccountId, AccountIdError, Extension, MAX_REFERENCE_BYTES, Operation, QuantityError, Receipt,
     ReceiptId, SignerRole, Terms, Unit, VersionedReceipt, format_quantity, limits::MAX_SPLIT_PARTS,
@@ -88,7 +88,7 @@ impl FromStr for Step {
 }
 
 impl Action {
-    pub(crate) fn get_kind(&self) -> ChangeKind {
+    pub fn get_kind(&self) -> ChangeKind {
         match self {
             Self::Transfer(_) => ChangeKind::Transfer,
             Self::Pledge(_) => ChangeKind::Pledge,
@@ -108,6 +108,14 @@ impl Action {
             id: record.id,
             version: record.version,
         };
+        self.build_versioned_operation(receipt, |amounts| compute_parts(record, terms, amounts))
+    }
+
+    fn build_versioned_operation<E>(
+        &self,
+        receipt: VersionedReceipt,
+        compute_parts: impl FnOnce(&[Amount]) -> Result<Vec<u64>, E>,
+    ) -> Result<Operation, E> {
         Ok(match *self {
             Self::Transfer(to) => Operation::Transfer { receipt, to },
             Self::Pledge(to) => Operation::Pledge { receipt, to },
@@ -116,9 +124,22 @@ impl Action {
             Self::Cancel => Operation::Cancel { receipt },
             Self::Split(ref amounts) => Operation::Split {
                 receipt,
-                quantities: compute_parts(record, terms, amounts)?,
+                quantities: compute_parts(amounts)?,
             },
         })
+    }
+}
+
+impl Step {
+    /// Returns the operation if it needs no record: it names its version, and is no split.
+    pub fn try_build_operation(&self) -> Option<Operation> {
+        let receipt = VersionedReceipt {
+            id: self.receipt,
+            version: self.version?,
+        };
+        self.action
+            .build_versioned_operation(receipt, |_| Err(()))
+            .ok()
     }
 }
 
@@ -182,29 +203,47 @@ pub async fn plan_bundle(
     started_at: Instant,
 ) -> Result<Bundle, WorkflowError> {
     let ids = Vec::from_iter(steps.iter().map(|step| step.receipt));
+    let fetch_records = async {
+        let proofs = client
+            .fetch_proofs(&ids, ProofTarget::get_current())
+            .await?;
+        Ok(Vec::from_iter(
+            proofs.into_iter().map(|proof| (proof.receipt, proof.terms)),
+        ))
+    };
+    plan_bundle_from_records(client, steps, started_at, fetch_records).await
+}
+
+/// Like [`plan_bundle`]. `fetch_records` gives the proved receipt of each step.
+pub async fn plan_bundle_from_records(
+    client: &Client,
+    steps: &[Step],
+    started_at: Instant,
+    fetch_records: impl Future<Output = Result<Vec<(Receipt, Terms)>, ReadError>>,
+) -> Result<Bundle, WorkflowError> {
     let ends_pledge = |step: &Step| {
         let rule = step.action.get_kind().get_receipt_rule();
         step.version.is_none() && rule.is_some_and(|rule| rule.role == SignerRole::Pledgee)
     };
     let pledge_steps = steps.iter().filter(|step| ends_pledge(step));
     let pledge_ids = Vec::from_iter(pledge_steps.map(|step| step.receipt));
-    let (proofs, versions) = tokio::try_join!(
-        client.fetch_proofs(&ids, ProofTarget::get_current()),
+    let (proved, versions) = tokio::try_join!(
+        fetch_records,
         client.fetch_pledge_versions(&pledge_ids, started_at),
     )?;
-    let pledges = (steps.iter().zip(&proofs)).filter(|(step, _)| ends_pledge(step));
+    let pledges = (steps.iter().zip(&proved)).filter(|(step, _)| ends_pledge(step));
     let mut records = BTreeMap::new();
-    for ((_, proof), version) in pledges.zip(versions) {
-        records.entry(proof.receipt.id).or_insert(Receipt {
+    for ((_, (receipt, _)), version) in pledges.zip(versions) {
+        records.entry(receipt.id).or_insert(Receipt {
             version,
-            ..proof.receipt
+            ..*receipt
         });
     }
     let mut bundle = Bundle::default();
-    for (step, proof) in steps.iter().zip(proofs) {
-        let record = records.entry(step.receipt).or_insert(proof.receipt);
+    for (step, (receipt, terms)) in steps.iter().zip(proved) {
+        let record = records.entry(step.receipt).or_insert(receipt);
         record.version = step.version.unwrap_or(record.version);
-        let operation = step.action.build_operation(record, &proof.terms)?;
+        let operation = step.action.build_operation(record, &terms)?;
         if let Operation::Split { quantities, .. } = &operation {
             (bundle.parts).extend(quantities.iter().map(|quantity| (*quantity, record.unit)));
         }

@@ -1,8 +1,6 @@
 //! The OpenAPI description, which also defines the query parameters that each route accepts.
 
-mod document;
 mod routes;
-mod schemas;
 
 use std::{collections::HashMap, sync::LazyLock};
 

@@ -24,7 +24,7 @@ use crate::{
 const START_MARGIN_MS: u64 = 10_000;
 
 #[derive(Clone, Debug)]
-enum PartyAction {
+pub enum PartyAction {
     Receipt(Step),
     /// A `TransferPart` or a `PledgePart`.
     Part(Extension),
@@ -33,8 +33,8 @@ enum PartyAction {
 /// An operation of one party, such as `7: transfer 7 42` or `7: pledge part2 9`.
 #[derive(Clone, Debug)]
 pub struct PartyStep {
-    account: AccountId,
-    action: PartyAction,
+    pub account: AccountId,
+    pub action: PartyAction,
 }
 
 /// Why a text is no [`PartyStep`].

@@ -12,6 +12,7 @@ use vidalia_types::{
 use vidalia_verify::Holding;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum Right {
     /// The grain itself.
@@ -24,6 +25,7 @@ pub enum Right {
 
 /// A right to one receipt that passes between two accounts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 pub struct Effect {
     pub right: Right,
     pub from: AccountId,

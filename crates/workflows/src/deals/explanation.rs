@@ -57,6 +57,7 @@ pub fn describe_operation(operation: &Operation) -> String {
 
 /// What has rejected a deal, or would reject it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 pub struct Obstacle {
     pub outcome: Outcome,
     /// From 0; `None` for the deal as a whole.

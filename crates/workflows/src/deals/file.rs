@@ -51,7 +51,8 @@ impl DealFile {
         Ok(file)
     }
 
-    fn check_content(&self, registry_id: &RegistryId) -> Result<(), String> {
+    /// Checks all that `load_file` does.
+    pub fn check_content(&self, registry_id: &RegistryId) -> Result<(), String> {
         if self.format_version != DEAL_FILE_VERSION {
             return Err(format!(
                 "expected format_version {DEAL_FILE_VERSION}, got {}",
@@ -112,12 +113,12 @@ impl DealFile {
         })
     }
 
-    /// Applies `edit` to the signatures that the file of this deal has now, and returns the result.
+    /// Applies `edit` to the current file of this deal, and returns the result.
     /// Concurrent updates lose nothing.
     pub(super) fn update_signatures(
         &self,
         path: &Path,
-        edit: impl FnOnce(&mut Vec<LegSignature>),
+        edit: impl FnOnce(&mut Self),
     ) -> Result<Self, FileError> {
         let _lock = lock_file(path).map_err(|cause| FileError::new(path, cause))?;
         let mut current = Self::load_file(path, &self.registry_id)?;
@@ -127,10 +128,7 @@ impl DealFile {
                 "the file now has another deal; nothing was signed",
             ));
         }
-        edit(&mut current.signatures);
-        current
-            .signatures
-            .sort_by_key(|entry| (entry.leg_index, entry.key));
+        edit(&mut current);
         write_checked_json(path, &current, &|_| Ok(()))?;
         Ok(current)
     }

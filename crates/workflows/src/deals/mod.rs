@@ -2,14 +2,16 @@
 
 mod draft;
 mod effects;
+mod ending;
 mod explanation;
 mod file;
 mod review;
 mod signing;
 
-pub use draft::{DealOptions, PartyStep, PartyStepError, draft_approval, draft_deal};
+pub use draft::{DealOptions, PartyAction, PartyStep, PartyStepError, draft_approval, draft_deal};
 pub use effects::{Effect, Right};
+pub use ending::{count_new_receipts, determine_ending, find_obstacle};
 pub use explanation::{Obstacle, describe_operation};
 pub use file::DealFile;
 pub use review::{DealReview, DealStatus, LegStanding, Party, review_deal};
-pub use signing::{Signing, sign_deal};
+pub use signing::{Signing, SigningPlan, plan_signing, sign_deal};

@@ -25,6 +25,7 @@ const HISTORY_ATTEMPT_COUNT: usize = 5;
 const HISTORY_RETRY_DELAY: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum DealStatus {
     /// It would commit with the signatures of all parties.
@@ -40,6 +41,7 @@ pub enum DealStatus {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum LegStanding {
     /// The file lacks the signature of the account's key, and of enough delegates.
@@ -50,6 +52,7 @@ pub enum LegStanding {
 }
 
 #[derive(Debug, Serialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 pub struct LegReview {
     pub account: AccountId,
     pub operations: Vec<String>,
@@ -60,6 +63,7 @@ pub struct LegReview {
 
 /// An account that has a leg, or gains or loses a right.
 #[derive(Debug, Serialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 pub struct Party {
     pub account: AccountId,
     pub checksummed_account: String,
@@ -91,6 +95,7 @@ impl Signers {
 }
 
 #[derive(Debug, Serialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 pub struct DealReview {
     pub deal_id: DealId,
     pub status: DealStatus,

@@ -2,9 +2,12 @@
 
 use std::path::Path;
 
-use vidalia_client::{Client, ProofTarget, sign_legs};
+use vidalia_client::{Client, ProofTarget, list_leg_requests};
 use vidalia_crypto::SigningKey;
-use vidalia_types::{AccountId, Extension, LegSignature, MAX_APPROVALS, Operation, SignedDeal};
+use vidalia_types::{
+    AccountId, Extension, LegSignature, MAX_APPROVALS, Operation, PublicKey, REQUEST_NAMESPACE,
+    RequestId, Signature, SignedDeal,
+};
 
 use super::{
     file::DealFile,
@@ -25,14 +28,24 @@ pub struct Signing {
     pub lock: Option<Operation>,
 }
 
-/// Adds the signatures of `key` on the legs of `account` to `file` at `path`, if the deal is open.
-pub async fn sign_deal(
-    client: &Client,
-    (path, file): (&Path, &DealFile),
+/// The legs of an open deal that one key may sign.
+#[derive(Debug)]
+pub struct SigningPlan {
+    pub review: DealReview,
+    /// The index of each leg, and the request id that the key signs for it.
+    pub legs: Vec<(u8, RequestId)>,
     account: AccountId,
-    key: &SigningKey,
-) -> Result<Signing> {
-    let (deal, public_key) = (&file.deal, key.get_public_key());
+    key: PublicKey,
+}
+
+/// Reviews the deal of `file`, and returns what `key` signs for `account` if it is open.
+pub async fn plan_signing(
+    client: &Client,
+    file: &DealFile,
+    account: AccountId,
+    key: PublicKey,
+) -> Result<SigningPlan> {
+    let deal = &file.deal;
     if !deal.has_party(account) {
         return Err(RefusedDeal(format!(
             "account {account} has no leg in this deal"
@@ -47,56 +60,98 @@ pub async fn sign_deal(
             get_variant_name(&review.status)
         )));
     }
-    let is_permitted = |entry: &LegSignature| {
-        let leg = &deal.legs[usize::from(entry.leg_index)];
-        let signers = review.signers.get(&leg.account);
-        signers
-            .and_then(|signers| signers.get_approvals(&entry.key, leg, review.timestamp_ms))
-            .is_some()
-    };
-    let mut added = sign_legs(&file.registry_id, deal, account, key);
-    added.retain(is_permitted);
-    if added.is_empty() {
+    let mut legs = list_leg_requests(&file.registry_id, deal, account, &key);
+    legs.retain(|(leg_index, _)| may_sign(&review, file, *leg_index, &key));
+    if legs.is_empty() {
         return Err(RefusedDeal(format!(
-            "key {public_key} is neither the key of account {account} nor that of a delegate that may sign one of its legs"
+            "key {key} is neither the key of account {account} nor that of a delegate that may sign one of its legs"
         )));
     }
-    let file = file.update_signatures(path, |signatures| {
-        for new in added {
+    Ok(SigningPlan {
+        review,
+        legs,
+        account,
+        key,
+    })
+}
+
+fn may_sign(review: &DealReview, file: &DealFile, leg_index: u8, key: &PublicKey) -> bool {
+    let leg = &file.deal.legs[usize::from(leg_index)];
+    (review.signers.get(&leg.account)).is_some_and(|signers| {
+        signers
+            .get_approvals(key, leg, review.timestamp_ms)
+            .is_some()
+    })
+}
+
+impl SigningPlan {
+    /// Adds `signatures`, one for each of `legs`, to `file`. It does not verify them.
+    pub fn add_signatures(&self, file: &mut DealFile, signatures: &[Signature]) {
+        let mut entries = std::mem::take(&mut file.signatures);
+        for (&(leg_index, request_id), &signature) in self.legs.iter().zip(signatures) {
             // The new signature must fit, so it replaces useless ones and any beyond the limit.
             let mut kept_count = 0;
-            signatures.retain(|old| {
-                let is_other_leg = old.leg_index != new.leg_index;
-                let is_useful = !is_other_leg && old.key != new.key && is_permitted(old);
+            entries.retain(|old| {
+                let is_other_leg = old.leg_index != leg_index;
+                let is_useful = !is_other_leg
+                    && old.key != self.key
+                    && may_sign(&self.review, file, leg_index, &old.key);
                 kept_count += usize::from(is_useful);
                 is_other_leg || (is_useful && kept_count < MAX_APPROVALS)
             });
-            signatures.push(new);
+            entries.push(LegSignature {
+                leg_index,
+                key: self.key,
+                request_id,
+                signature,
+            });
         }
-    })?;
-    let is_own = |index: usize| deal.legs[index].account == account;
-    let own_indexes = Vec::from_iter((0..deal.legs.len()).filter(|index| is_own(*index)));
-    let is_locked = review.legs[own_indexes[0]].standing == LegStanding::Locked;
-    let is_approved = is_locked
-        || own_indexes
-            .iter()
-            .all(|index| review.is_leg_signed(&file, *index));
-    let lock = (is_approved && !is_locked && deal.locking_accounts.contains(&account)).then(|| {
-        // A request is public, so it must not reveal the signatures of other parties.
-        let own = file
-            .signatures
-            .iter()
-            .filter(|entry| is_own(entry.leg_index.into()));
-        let signed = SignedDeal {
-            signatures: own.copied().collect(),
-            deal: deal.clone(),
-        };
-        Extension::LockDeal(signed, account).to_operation()
-    });
-    Ok(Signing {
-        file,
-        review,
-        is_approved,
-        lock,
-    })
+        entries.sort_by_key(|entry| (entry.leg_index, entry.key));
+        file.signatures = entries;
+    }
+
+    /// Returns the standing of the account in `file`, which has the new signatures.
+    pub fn finish_signing(self, file: DealFile) -> Signing {
+        let (deal, review, account) = (&file.deal, self.review, self.account);
+        let is_own = |index: usize| deal.legs[index].account == account;
+        let own_indexes = Vec::from_iter((0..deal.legs.len()).filter(|index| is_own(*index)));
+        let is_locked = review.legs[own_indexes[0]].standing == LegStanding::Locked;
+        let is_approved = is_locked
+            || own_indexes
+                .iter()
+                .all(|index| review.is_leg_signed(&file, *index));
+        let lock =
+            (is_approved && !is_locked && deal.locking_accounts.contains(&account)).then(|| {
+                // A request is public, so it must not reveal the signatures of other parties.
+                let own = file
+                    .signatures
+                    .iter()
+                    .filter(|entry| is_own(entry.leg_index.into()));
+                let signed = SignedDeal {
+                    signatures: own.copied().collect(),
+                    deal: deal.clone(),
+                };
+                Extension::LockDeal(signed, account).to_operation()
+            });
+        Signing {
+            file,
+            review,
+            is_approved,
+            lock,
+        }
+    }
+}
+
+/// Adds the signatures of `key` on the legs of `account` to `file` at `path`, if the deal is open.
+pub async fn sign_deal(
+    client: &Client,
+    (path, file): (&Path, &DealFile),
+    account: AccountId,
+    key: &SigningKey,
+) -> Result<Signing> {
+    let plan = plan_signing(client, file, account, key.get_public_key()).await?;
+    let signatures =
+        Vec::from_iter((plan.legs.iter()).map(|(_, id)| key.sign(REQUEST_NAMESPACE, &id.0)));
+    let file = file.update_signatures(path, |file| plan.add_signatures(file, &signatures))?;
+    Ok(plan.finish_signing(file))
 }

@@ -14,13 +14,12 @@ use vidalia_cli::{
 use vidalia_client::{Client, ProofTarget};
 use vidalia_crypto::SigningKey;
 use vidalia_types::{
-    AccountId, Acknowledgment, DealId, Extension, LEDGER_ACCOUNT, Operation, Outcome,
-    limits::MAX_OPERATIONS,
+    AccountId, DealId, Extension, LEDGER_ACCOUNT, Operation, Outcome, limits::MAX_OPERATIONS,
 };
 use vidalia_workflows::{
     deals::{
-        DealFile, DealOptions, DealStatus, Obstacle, PartyStep, draft_approval, draft_deal,
-        review_deal, sign_deal,
+        DealFile, DealOptions, DealStatus, PartyStep, count_new_receipts, determine_ending,
+        draft_approval, draft_deal, find_obstacle, review_deal, sign_deal,
     },
     key_file::KeyFile,
     reports::WriteReport,
@@ -211,7 +210,7 @@ async fn add_signature(arguments: SignArguments, output: Output) -> CommandResul
     if let Some(lock) = signing.lock {
         let acknowledgment = session.submit_operations(vec![lock]).await?;
         json["lock"] = json!(WriteReport::new(&acknowledgment, 0));
-        match find_obstacle(&file, &acknowledgment) {
+        match find_obstacle(&file.deal, &acknowledgment) {
             None => text += &format!("\nlocked at height {}", acknowledgment.block.record.height),
             Some(obstacle) => {
                 text += &format!("\nNOT LOCKED: {obstacle}");
@@ -221,12 +220,6 @@ async fn add_signature(arguments: SignArguments, output: Output) -> CommandResul
     }
     output.print_result(&json, text);
     Ok(status)
-}
-
-fn find_obstacle(file: &DealFile, acknowledgment: &Acknowledgment) -> Option<Obstacle> {
-    let result = acknowledgment.result;
-    (result.outcome != Outcome::Committed)
-        .then(|| Obstacle::new(&file.deal, result.operation_index.into(), result.outcome))
 }
 
 async fn submit_deal(arguments: SubmitArguments, output: Output) -> CommandResult {
@@ -267,23 +260,15 @@ async fn end_deal(
     let acknowledgment = session
         .submit_operations(vec![extension.to_operation()])
         .await?;
-    let (id, obstacle) = (file.deal.compute_id(), find_obstacle(file, &acknowledgment));
-    let status = match obstacle {
-        None => expected,
-        Some(_) => {
-            let target = ProofTarget::from_acknowledgment(&acknowledgment);
-            let review = review_deal(&session.client, file, target).await;
-            review.map_or(DealStatus::Unknown, |review| review.status)
-        }
-    };
-    let operations = file.deal.legs.iter().flat_map(|leg| &leg.operations);
-    let new_count: u64 = operations
-        .map(|operation| operation.get_definition().count_new_receipts())
-        .sum();
+    let (id, obstacle) = (
+        file.deal.compute_id(),
+        find_obstacle(&file.deal, &acknowledgment),
+    );
+    let status = determine_ending(&session.client, file, &acknowledgment, expected).await;
     let report = WriteReport::new(
         &acknowledgment,
         if expected == DealStatus::Committed {
-            new_count as usize
+            count_new_receipts(&file.deal)
         } else {
             0
         },

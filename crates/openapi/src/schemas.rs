@@ -7,7 +7,13 @@ use schemars::{Schema, transform::transform_subschemas};
 use serde_json::{Value, json};
 
 pub fn simplify_schema(mut schema: Schema) -> Schema {
-    simplify_recursively(&mut schema);
+    simplify_recursively(&mut schema, false);
+    schema
+}
+
+/// Like `simplify_schema`, but keeps which nulls and unknown fields the parser accepts.
+pub fn simplify_input_schema(mut schema: Schema) -> Schema {
+    simplify_recursively(&mut schema, true);
     schema
 }
 
@@ -15,12 +21,15 @@ pub fn list_required_names(schema: &Value) -> Vec<String> {
     serde_json::from_value(schema["required"].clone()).unwrap_or_default()
 }
 
-fn simplify_recursively(schema: &mut Schema) {
+fn simplify_recursively(schema: &mut Schema, is_input: bool) {
     // A response may gain fields, such as `answer_signature`.
-    if (schema.get("additionalProperties")).is_some_and(Value::is_boolean) {
+    if !is_input && (schema.get("additionalProperties")).is_some_and(Value::is_boolean) {
         schema.remove("additionalProperties");
     }
-    transform_subschemas(&mut simplify_recursively, schema);
+    transform_subschemas(
+        &mut |schema: &mut Schema| simplify_recursively(schema, is_input),
+        schema,
+    );
     let mut fields = std::mem::take(schema.ensure_object());
     // A generated client would send a default, or report it in place of an absent field.
     fields.remove("default");
@@ -46,7 +55,7 @@ fn simplify_recursively(schema: &mut Schema) {
     let required_names = list_required_names(&value);
     if let Some(Value::Object(properties)) = value.get_mut("properties") {
         (properties.iter_mut())
-            .filter(|(name, _)| !required_names.contains(name))
+            .filter(|(name, _)| !is_input && !required_names.contains(name))
             .for_each(|(_, property)| remove_null_type(property));
     }
     *schema = Schema::try_from(value).expect("an object is a schema");

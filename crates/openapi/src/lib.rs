@@ -1,24 +1,27 @@
 //! Assembles an OpenAPI 3.1 document from the types of its routes.
 
+mod schemas;
+
 use schemars::{JsonSchema, Schema, SchemaGenerator, generate::SchemaSettings};
 use serde_json::{Map, Value, json};
-use vidalia_types::api::{BINARY_CONTENT_TYPE, ErrorResponse, WaitQuery};
 
-use super::schemas::{list_required_names, simplify_schema};
+use self::schemas::{list_required_names, simplify_input_schema, simplify_schema};
 
-const INTRODUCTION: &str = "Checkpoints, proofs and acknowledgments verify under the group key. \
-    Every other answer rests on one operator's word, which it signs in a last member \
-    `answer_signature` if the call has the query parameter `answer_nonce`, of 16 bytes. Byte \
-    strings are lowercase hex.";
+const BINARY_CONTENT_TYPE: &str = "application/octet-stream";
 
 pub struct Document {
     generator: SchemaGenerator,
-    paths: Value,
+    input_generator: SchemaGenerator,
+    /// The query parameters that routes refer to, by name.
+    shared_parameters: Map<String, Value>,
+    root: Value,
 }
 
 /// One method of one path of a [`Document`].
 pub struct Route<'a> {
     generator: &'a mut SchemaGenerator,
+    input_generator: &'a mut SchemaGenerator,
+    shared_parameters: &'a Map<String, Value>,
     path: &'static str,
     operation: &'a mut Value,
 }
@@ -54,54 +57,79 @@ fn list_parameters<T: JsonSchema>(generator: &mut SchemaGenerator) -> Vec<Value>
 }
 
 impl Document {
-    pub fn new() -> Self {
+    pub fn new(title: &str, introduction: &str) -> Self {
+        let info = json!({"title": title, "version": "1", "description": introduction});
         Self {
             generator: create_settings().for_serialize().into_generator(),
-            paths: json!({}),
+            input_generator: create_settings().into_generator(),
+            shared_parameters: Map::new(),
+            root: json!({"openapi": "3.1.0", "info": info}),
         }
     }
 
-    pub fn add_route(&mut self, method: &str, path: &'static str, id: &str) -> Route<'_> {
-        let operation = &mut self.paths[path][method];
-        operation["operationId"] = json!(id);
+    /// Makes each field of `T` a component, to which later routes with that query parameter refer.
+    pub fn share_parameters<T: JsonSchema>(&mut self) {
+        for parameter in list_parameters::<T>(&mut self.generator) {
+            let name = parameter["name"].as_str().unwrap_or_default().to_owned();
+            self.shared_parameters.insert(name, parameter);
+        }
+    }
+
+    /// Declares that each route needs a bearer token, unless it is [`Route::without_token`].
+    pub fn require_bearer_token(&mut self) {
+        self.root["security"] = json!([{"token": []}]);
+        self.root["components"]["securitySchemes"]["token"] =
+            json!({"type": "http", "scheme": "bearer"});
+    }
+
+    /// Declares a `POST` request with a `T` that the server sends.
+    pub fn add_webhook<T: JsonSchema>(&mut self, name: &str, description: &str) {
+        let content = build_content::<T>(&mut self.generator);
+        self.root["webhooks"][name]["post"] = json!({
+            "description": description,
+            "security": [],
+            "requestBody": {"required": true, "content": content},
+            "responses": {"2XX": {"description": "The receiver has stored the event"}},
+        });
+    }
+
+    /// `request_line` has a method and a path, such as `GET /readyz`.
+    pub fn add_route(&mut self, request_line: &'static str, id: &str, summary: &str) -> Route<'_> {
+        let (method, path) = request_line.split_once(' ').expect("a method and a path");
+        let operation = &mut self.root["paths"][path][method.to_lowercase()];
+        (operation["operationId"], operation["summary"]) = (json!(id), json!(summary));
         operation["responses"]["default"] = json!({"$ref": "#/components/responses/Error"});
         Route {
             generator: &mut self.generator,
+            input_generator: &mut self.input_generator,
+            shared_parameters: &self.shared_parameters,
             path,
             operation,
         }
     }
 
-    pub fn into_json(mut self) -> Value {
-        let error = json!({
+    /// Returns the description, in which the body of an error is an `E`.
+    pub fn into_json<E: JsonSchema>(mut self) -> Value {
+        let components = &mut self.root["components"];
+        components["responses"]["Error"] = json!({
             "description": "An error. Statuses 429 and 503 have a Retry-After header.",
-            "content": build_content::<ErrorResponse>(&mut self.generator),
+            "content": build_content::<E>(&mut self.generator),
         });
-        let wait_ms = list_parameters::<WaitQuery>(&mut self.generator).remove(0);
-        let definitions = self.generator.take_definitions(false).into_iter();
-        let schemas = Map::from_iter(definitions.map(|(name, definition)| {
-            let schema = Schema::try_from(definition).expect("a definition is a schema");
-            (name, simplify_schema(schema).to_value())
-        }));
-        json!({
-            "openapi": "3.1.0",
-            "info": {"title": "Vidalia operator API", "version": "1", "description": INTRODUCTION},
-            "paths": self.paths,
-            "components": {
-                "parameters": {"wait_ms": wait_ms},
-                "responses": {"Error": error},
-                "schemas": schemas,
-            },
-        })
+        components["parameters"] = self.shared_parameters.into();
+        for (mut generator, simplify) in [
+            (self.input_generator, simplify_input_schema as fn(_) -> _),
+            (self.generator, simplify_schema),
+        ] {
+            for (name, definition) in generator.take_definitions(false) {
+                let schema = Schema::try_from(definition).expect("a definition is a schema");
+                components["schemas"][name] = simplify(schema).to_value();
+            }
+        }
+        self.root
     }
 }
 
 impl Route<'_> {
-    pub fn with_summary(self, summary: &str) -> Self {
-        self.operation["summary"] = json!(summary);
-        self
-    }
-
     pub fn with_description(self, description: &str) -> Self {
         self.operation["description"] = json!(description);
         self
@@ -130,9 +158,10 @@ impl Route<'_> {
 
     pub fn with_query_except<T: JsonSchema>(mut self, refused_names: &[&str]) -> Self {
         for parameter in list_parameters::<T>(self.generator) {
-            if parameter["name"] == "wait_ms" {
-                self.add_parameter(json!({"$ref": "#/components/parameters/wait_ms"}));
-            } else if !refused_names.iter().any(|name| parameter["name"] == *name) {
+            let name = parameter["name"].as_str().unwrap_or_default();
+            if self.shared_parameters.contains_key(name) {
+                self.add_parameter(json!({"$ref": format!("#/components/parameters/{name}")}));
+            } else if !refused_names.contains(&name) {
                 self.add_parameter(parameter);
             }
         }
@@ -142,6 +171,19 @@ impl Route<'_> {
     pub fn with_body<T: JsonSchema>(self) -> Self {
         let content = build_content::<T>(self.generator);
         self.operation["requestBody"] = json!({"required": true, "content": content});
+        self
+    }
+
+    /// Like `with_body`, for a type that is only parsed: an optional field may be absent or null.
+    pub fn with_input_body<T: JsonSchema>(self) -> Self {
+        let schema = simplify_input_schema(self.input_generator.subschema_for::<T>());
+        let content = json!({"application/json": {"schema": schema}});
+        self.operation["requestBody"] = json!({"required": true, "content": content});
+        self
+    }
+
+    pub fn without_token(self) -> Self {
+        self.operation["security"] = json!([]);
         self
     }
 
