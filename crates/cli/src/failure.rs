@@ -4,7 +4,7 @@ use std::{io, process::ExitCode};
 
 use serde_json::json;
 use vidalia_ceremony::CeremonyError;
-use vidalia_client::{ConfigurationError, ReadError, SubmitError};
+use vidalia_client::{ConfigurationError, ReadError, SigningError, SubmitError};
 use vidalia_node::NodeError;
 use vidalia_storage::StorageError;
 use vidalia_system::files::FileError;
@@ -112,7 +112,10 @@ fn classify_error(error: &anyhow::Error) -> ExitStatus {
 
 fn classify_submit_error(error: &SubmitError) -> ExitStatus {
     match error {
-        SubmitError::Refused(_) => ExitStatus::Rejected,
+        SubmitError::Refused(_) | SubmitError::Signing(SigningError::Refused(_)) => {
+            ExitStatus::Rejected
+        }
+        SubmitError::Signing(SigningError::Failed(_)) => ExitStatus::Failed,
         _ => ExitStatus::Unavailable,
     }
 }

@@ -6,6 +6,7 @@ pub mod founding;
 pub mod logging;
 pub mod output;
 pub mod probe;
+pub mod secrets;
 
 /// Shared by both binaries. The C library returns the scratch memory of each batch verification
 /// to the kernel, and pays page faults for the next one (`journal/one-machine.md`).

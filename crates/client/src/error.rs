@@ -90,4 +90,16 @@ pub enum SubmitError {
     /// A read that precedes signing failed. No request of the call can apply.
     #[error("cannot prepare the request: {0}")]
     Preparation(#[from] ReadError),
+    /// The key gave no valid signature. No request of the call can apply.
+    #[error(transparent)]
+    Signing(#[from] SigningError),
+}
+
+/// Why a key outside this process gave no valid signature. The request was not sent.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SigningError {
+    #[error("the signer refused, and the request was not sent: {0}")]
+    Refused(String),
+    #[error("the signer failed, and the request was not sent: {0}")]
+    Failed(String),
 }

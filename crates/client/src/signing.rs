@@ -1,17 +1,15 @@
 //! Signing of requests, and writes that find the version of their receipt.
 
 use tokio::time::Instant;
-use vidalia_crypto::SigningKey;
 use vidalia_types::{
-    AccountId, Acknowledgment, Operation, Outcome, PublicKey, REQUEST_NAMESPACE, Receipt,
-    ReceiptId, RegistryId, RequestBody, Signer, SignerRole, VersionedReceipt, compute_request_id,
-    encode, limits::FORMAT_VERSION,
+    AccountId, Acknowledgment, Operation, Outcome, PublicKey, Receipt, ReceiptId, RegistryId,
+    RequestBody, Signer, SignerRole, VersionedReceipt, limits::FORMAT_VERSION,
 };
 
 use crate::{
-    Client, ProvedWrite, ReadError, RequestLookup, SubmitError,
+    Client, ProvedWrite, ReadError, RequestLookup, RequestSigner, SigningError, SubmitError,
     prior_versions::{CallStart, UNPLEDGED_VERSION},
-    request::{SignedRequest, UnsignedRequest},
+    request::{Purpose, SignedRequest, UnsignedRequest},
     submission::ProofRequest,
 };
 
@@ -27,15 +25,31 @@ impl Client {
     /// the operators' clocks.
     pub async fn sign_operations(
         &self,
-        key: &SigningKey,
+        key: &dyn RequestSigner,
         signer: Signer,
         operations: Vec<Operation>,
-    ) -> Result<SignedRequest, ReadError> {
+    ) -> Result<SignedRequest, SubmitError> {
         let request = self
             .prepare_request(key.get_public_key(), signer, operations)
             .await?;
-        let signature = key.sign(REQUEST_NAMESPACE, &request.id.0);
-        Ok(request.attach_signature(signature))
+        self.collect_signature(key, request).await
+    }
+
+    /// Fails if `key` takes the whole lifetime of `request`.
+    async fn collect_signature(
+        &self,
+        key: &dyn RequestSigner,
+        request: UnsignedRequest,
+    ) -> Result<SignedRequest, SubmitError> {
+        let (started_at, lifetime) = (Instant::now(), self.options.request_lifetime);
+        let request = key.sign_request(request).await?;
+        let duration = started_at.elapsed();
+        if duration > lifetime {
+            let cause =
+                format!("it took {duration:.1?}, but the request expired after {lifetime:?}");
+            return Err(SigningError::Failed(cause).into());
+        }
+        Ok(request)
     }
 
     /// Like [`Client::sign_operations`], for a key that this process does not hold.
@@ -66,13 +80,7 @@ impl Client {
             nonce: rand::random(),
             operations,
         };
-        let (expires_at_ms, body) = (body.expires_at_ms, encode(&body));
-        UnsignedRequest {
-            id: compute_request_id(&registry_id, &public_key, &body),
-            public_key,
-            expires_at_ms,
-            body,
-        }
+        UnsignedRequest::new(registry_id, public_key, &body, Purpose::Request)
     }
 
     /// Applies the operation that `build_operation` returns for the current version of receipt
@@ -84,7 +92,7 @@ impl Client {
     /// signs only such a version. `build_operation` may be called for versions that are not signed.
     pub async fn write_receipt(
         &self,
-        key: &SigningKey,
+        key: &dyn RequestSigner,
         account: AccountId,
         id: ReceiptId,
         build_operation: impl Fn(VersionedReceipt) -> Operation,
@@ -98,7 +106,7 @@ impl Client {
     /// write.
     pub async fn write_observed_receipt(
         &self,
-        key: &SigningKey,
+        key: &dyn RequestSigner,
         account: AccountId,
         id: ReceiptId,
         build_operation: impl Fn(VersionedReceipt) -> Operation,
@@ -112,7 +120,7 @@ impl Client {
     /// usually arrives with the acknowledgment.
     pub async fn write_proved_receipt(
         &self,
-        key: &SigningKey,
+        key: &dyn RequestSigner,
         account: AccountId,
         id: ReceiptId,
         build_operation: impl Fn(VersionedReceipt) -> Operation,
@@ -133,7 +141,7 @@ impl Client {
 
     async fn run_write(
         &self,
-        (key, account): (&SigningKey, AccountId),
+        (key, account): (&dyn RequestSigner, AccountId),
         id: ReceiptId,
         build_operation: impl Fn(VersionedReceipt) -> Operation,
         mut record_request: impl FnMut(&SignedRequest),
@@ -190,16 +198,15 @@ impl Client {
 
     async fn sign_by_device_clock(
         &self,
-        key: &SigningKey,
+        key: &dyn RequestSigner,
         account: AccountId,
         operation: Operation,
-    ) -> Result<SignedRequest, ReadError> {
+    ) -> Result<SignedRequest, SubmitError> {
         let signer = (key.get_public_key(), Signer::Account(account));
         let registry_id = self.get_registry_id().await?;
         let request =
             self.build_request(registry_id, signer, vec![operation], self.get_device_ms());
-        let signature = key.sign(REQUEST_NAMESPACE, &request.id.0);
-        Ok(request.attach_signature(signature))
+        self.collect_signature(key, request).await
     }
 
     async fn fetch_unverified_version(&self, id: ReceiptId) -> Result<u32, ReadError> {

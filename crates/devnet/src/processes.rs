@@ -38,6 +38,9 @@ pub type CommandBuilder = Box<dyn Fn(OperatorId, &Path) -> Command + Send + Sync
 pub fn build_node_command(executable: PathBuf) -> CommandBuilder {
     Box::new(move |_, config_file| {
         let mut command = Command::new(&executable);
+        for name in vidalia_system::secret_variables::SECRET_VARIABLES {
+            command.env_remove(name);
+        }
         command.args(["node", "--config"]).arg(config_file);
         command
     })

@@ -68,12 +68,13 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
     serde_json::from_str(&read_text(path)?).map_err(|cause| FileError::new(path, cause))
 }
 
-/// Returns whether `text` has the `seed` field of an account key, even in damaged JSON, or a PEM
+/// Returns whether `text` has the `seed` or `key_source` field of an account key, even in damaged JSON, or a PEM
 /// private key.
 fn contains_key(text: &str) -> bool {
     let is_pem_key = |line: &str| line.starts_with("-----BEGIN") && line.contains("PRIVATE KEY");
     let compact = String::from_iter(text.split_whitespace());
     text.lines().any(is_pem_key)
+        || compact.contains(r#""key_source":{"#)
         || (compact.contains(r#""seed":""#) && compact.contains(r#""account":"#))
 }
 

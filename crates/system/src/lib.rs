@@ -3,4 +3,5 @@
 
 pub mod files;
 pub mod output_file;
+pub mod secret_variables;
 pub mod shutdown;

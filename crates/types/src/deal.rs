@@ -63,7 +63,7 @@ pub struct LegSignature {
 }
 
 /// A deal and some of its signatures, in ascending order of `leg_index` and `key`.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct SignedDeal {
     pub signatures: Vec<LegSignature>,
     pub deal: Deal,

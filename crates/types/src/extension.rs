@@ -4,6 +4,7 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
 
 use crate::{
     AccountId, ByteString, Consent, Deal, DealId, Delegate, Height, INNER_EXPIRY_MS,
@@ -18,7 +19,8 @@ pub const MAX_REFERENCE_BYTES: usize = 128;
 pub const DERIVED_KEY: PublicKey = PublicKey([0; 32]);
 
 /// Why the ledger made a request that nobody signed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Cause {
     /// The deal has committed. The request has no other operation.
     Commit(DealId),
@@ -33,7 +35,8 @@ pub enum Cause {
     SiteKeys(Height, u32),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Extension {
     /// Executes all legs. This and the next two must be the only operation of their request.
     SubmitDeal(SignedDeal),

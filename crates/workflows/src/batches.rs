@@ -18,6 +18,8 @@ const MIN_BATCH_BYTES: usize = 8 * 1024;
 const MAX_BATCH_BYTES: usize = 4 * 1024 * 1024;
 /// Half of the time for which an operator waits for a body.
 const TARGET_DURATION_MS: usize = 5_000;
+/// A batch ends after this time of signing, so that a slow signer does not let its first request expire.
+pub const MAX_SIGNING_DURATION: Duration = Duration::from_secs(1);
 
 /// Submits the consecutive batches of one workflow.
 pub struct BatchSubmitter {

@@ -3,8 +3,7 @@
 use std::{future::pending, io, path::Path};
 
 use futures_util::{FutureExt, future::BoxFuture};
-use vidalia_client::{Client, ProofTarget, ReadError, SignedRequest};
-use vidalia_crypto::SigningKey;
+use vidalia_client::{Client, ProofTarget, RequestSigner, SignedRequest, SubmitError};
 use vidalia_types::{AccountId, AccountProof, Acknowledgment, Operation, Signer};
 
 use crate::WorkflowError;
@@ -34,7 +33,7 @@ impl Observer for () {}
 pub struct Context<'a> {
     pub client: &'a Client,
     pub account: AccountId,
-    pub key: &'a SigningKey,
+    pub key: &'a dyn RequestSigner,
     /// Caches verified receipt numbers. It needs the same protection from writers as `key`.
     pub cache_file: &'a Path,
     pub observer: &'a dyn Observer,
@@ -44,7 +43,7 @@ impl Context<'_> {
     pub(crate) async fn sign_operations(
         &self,
         operations: Vec<Operation>,
-    ) -> Result<SignedRequest, ReadError> {
+    ) -> Result<SignedRequest, SubmitError> {
         let signer = Signer::Account(self.account);
         self.client
             .sign_operations(self.key, signer, operations)

@@ -9,25 +9,25 @@ use crate::{
     WorkflowError,
     account_keys::{KeyReport, read_key_report},
     error::Result,
-    key_file::{load_key, save_key},
+    key_file::StoredKey,
 };
 
 /// Records `account` in the key file at `path`, unless it names another one, and returns its key.
 pub fn assign_key_file(path: &Path, account: AccountId) -> Result<PublicKey> {
-    let (bound_account, key) = load_key(path)?;
-    if let Some(other) = bound_account.filter(|other| *other != account) {
+    let mut stored = StoredKey::load_file(path)?;
+    if let Some(other) = stored.account.filter(|other| *other != account) {
         return Err(WorkflowError::InvalidInput(format!(
             "{} belongs to account {other}; create a key with `vidalia keygen`",
             path.display()
         )));
     }
-    save_key(path, Some(account), &key)?;
-    Ok(key.get_public_key())
+    stored.record_account(account)?;
+    Ok(stored.public_key)
 }
 
 /// Records `account` in the key file at `path`, if a proof shows that its key is a delegate's.
 pub async fn bind_delegate(client: &Client, path: &Path, account: AccountId) -> Result<KeyReport> {
-    let key = load_key(path)?.1.get_public_key();
+    let key = StoredKey::load_file(path)?.public_key;
     let authority = client
         .fetch_authority(account, ProofTarget::Current)
         .await?;

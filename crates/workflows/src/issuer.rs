@@ -18,7 +18,7 @@ use vidalia_types::{
 
 use crate::{
     Context, WorkflowError,
-    batches::BatchSubmitter,
+    batches::{BatchSubmitter, MAX_SIGNING_DURATION},
     cancellations::find_cancelled_receipts,
     error::Result,
     get_variant_name,
@@ -467,6 +467,7 @@ impl<'c> Issuer<'c> {
         let (mut requests, mut chain_issuances) = (Vec::<SignedRequest>::new(), Vec::new());
         let mut rows = rows.iter().zip(self.numbers.next_serial..).peekable();
         let mut free_bytes = self.batches.get_max_bytes().min(FULL_CHAIN_BYTES);
+        let started_at = std::time::Instant::now();
         while rows.peek().is_some() && free_bytes > 0 {
             let (mut issuances, mut byte_count) = (Vec::new(), 0);
             while let Some((row, serial)) = rows.next_if(|_| {
@@ -490,6 +491,9 @@ impl<'c> Issuer<'c> {
                     .await?,
             );
             chain_issuances.push(issuances);
+            if started_at.elapsed() > MAX_SIGNING_DURATION {
+                break;
+            }
         }
         Ok((requests, chain_issuances))
     }

@@ -25,6 +25,7 @@ pub mod portfolio;
 mod problems;
 pub mod reports;
 pub mod requests;
+pub mod signers;
 pub mod transfer_file;
 mod transfer_plan;
 pub mod verification;

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
+use tokio::time::Instant;
 use vidalia_book::{ParsedFile, Transfer};
-use vidalia_client::{ProofTarget, SubmitError};
+use vidalia_client::{ProofTarget, SignedRequest, SubmitError};
 use vidalia_types::{Operation, Outcome, Period, RequestId, VersionedReceipt};
 
 use crate::{
     Context, ProblemReport, WorkflowError,
-    batches::BatchSubmitter,
+    batches::{BatchSubmitter, MAX_SIGNING_DURATION},
     error::Result,
     get_variant_name,
     problems::{CHUNK_ROWS, Problems},
@@ -110,9 +111,10 @@ impl TransferRun<'_> {
                 transfers.len() as u64,
             );
             let row_count = self.batches.get_max_bytes() / TRANSFER_REQUEST_BYTES;
-            let chunk;
-            (chunk, remaining) = remaining.split_at(row_count.min(CHUNK_ROWS).min(remaining.len()));
-            self.submit_chunk(chunk).await?;
+            let chunk = &remaining[..row_count.min(CHUNK_ROWS).min(remaining.len())];
+            let requests = self.sign_chunk(chunk).await?;
+            self.submit_chunk(chunk, &requests).await?;
+            remaining = &remaining[requests.len()..];
             if !self.report.unknown.is_empty() {
                 self.planner.problems.file.push(format!(
                     "{} transfers have no verified outcome; run the same command again",
@@ -124,21 +126,38 @@ impl TransferRun<'_> {
         Ok(self.build_report())
     }
 
-    /// Submits one request for each of `transfers`.
-    async fn submit_chunk(&mut self, transfers: &[(ResolvedRow<'_>, u32)]) -> Result<()> {
+    /// Signs one request for each transfer of a nonempty prefix of `transfers`.
+    async fn sign_chunk(&self, transfers: &[(ResolvedRow<'_>, u32)]) -> Result<Vec<SignedRequest>> {
+        let (started_at, mut requests) = (Instant::now(), Vec::new());
+        for &(ResolvedRow { row, id }, version) in transfers {
+            let (receipt, to) = (VersionedReceipt { id, version }, row.value.to);
+            let operations = vec![Operation::Transfer { receipt, to }];
+            let request = self.planner.context.sign_operations(operations).await;
+            requests.push(request.map_err(|cause| WorkflowError::Stopped {
+                done_count: self.report.committed_count,
+                items: "transfers",
+                cause: Box::new(cause.into()),
+            })?);
+            if started_at.elapsed() > MAX_SIGNING_DURATION {
+                break;
+            }
+        }
+        Ok(requests)
+    }
+
+    /// Submits `requests`, which belong to the first of `transfers`.
+    async fn submit_chunk(
+        &mut self,
+        transfers: &[(ResolvedRow<'_>, u32)],
+        requests: &[SignedRequest],
+    ) -> Result<()> {
         let Self {
             planner,
             batches,
             report,
             ..
         } = self;
-        let mut requests = Vec::new();
-        for &(ResolvedRow { row, id }, version) in transfers {
-            let (receipt, to) = (VersionedReceipt { id, version }, row.value.to);
-            let operations = vec![Operation::Transfer { receipt, to }];
-            requests.push(planner.context.sign_operations(operations).await?);
-        }
-        let results = batches.submit_batch(planner.context, &requests).await?;
+        let results = batches.submit_batch(planner.context, requests).await?;
         let (mut rejected, mut outcomes, mut last_period) =
             (Vec::new(), BTreeMap::new(), Period(0));
         for (&(resolved, _), result) in transfers.iter().zip(results) {

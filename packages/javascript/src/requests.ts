@@ -25,6 +25,9 @@ import { NODE_CRYPTO } from "./node-crypto.js";
 
 export const REQUEST_NAMESPACE = utf8ToBytes("vidalia/req/v1");
 const KEY_FILE_VERSION = 1;
+const PROTECTED_KEY_MESSAGE =
+  "the key file has a passphrase, a token or a signer command, which only the vidalia command " +
+  "opens; pass an object with account, publicKey and signMessage instead";
 /** The DER encoding of an Ed25519 private key up to its seed (RFC 8410). */
 const PKCS8_PREFIX = hexToBytes("302e020100300506032b657004220420");
 /** Bytes of the public key, signature, format version and signer, which precede the expiry. */
@@ -141,13 +144,15 @@ export class AccountKey implements AccountSigner {
 
   /** Parses a key file of the `vidalia` command. An error never quotes its content. */
   static parseFile(input: JsonInput): AccountKey {
+    let message = `expected a key file with format_version ${KEY_FILE_VERSION}, account and seed`;
     try {
+      const fields: unknown = parseInput({ parseValue: (value) => value }, input, "key");
+      if (Object.hasOwn(fields as object, "key_source")) message = PROTECTED_KEY_MESSAGE;
       const { format_version, account, seed } = parseInput(KEY_FILE, input, "key");
       if (format_version === KEY_FILE_VERSION) return new AccountKey(account, seed);
     } catch {
       // A parser error may quote the seed.
     }
-    const message = `expected a key file with format_version ${KEY_FILE_VERSION}, account and seed`;
     throw new VerifyError("malformed", message);
   }
 

@@ -1,18 +1,21 @@
-//! `keygen`, `show-key`, `bind-key`, `rotate-key` and `recover-key`.
+//! `keygen`, `link-key`, `passphrase`, `show-key`, `bind-key`, `rotate-key` and `recover-key`.
 
 use std::path::{Path, PathBuf};
 
 use serde_json::json;
 use vidalia_cli::{
     failure::{CommandResult, ExitStatus},
-    output::Output,
+    output::{Output, print_diagnostic},
+    secrets::{read_new_key_secret, read_secret},
 };
 use vidalia_types::{AccountId, PublicKey};
 use vidalia_workflows::{
     account_keys::{
-        self, KeyReport, OtherKey, RecoveryKeyChange, plan_key_replacement, read_key_report,
+        self, KeyReport, OtherKey, RecoveryKeyChange, TokenKeyOrigin, link_command_key,
+        link_token_key, plan_key_replacement, read_key_report,
     },
-    key_file::load_key,
+    key_file::StoredKey,
+    signers::{CommandKey, TokenKey},
 };
 
 use super::{
@@ -26,6 +29,68 @@ pub struct GenerateArguments {
     /// Key file to create
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
+    /// Protect the key with a passphrase, from the terminal, VIDALIA_NEW_PASSPHRASE_FILE or
+    /// VIDALIA_NEW_PASSPHRASE
+    #[arg(long, conflicts_with = "pkcs11_module")]
+    encrypt: bool,
+    #[command(flatten)]
+    token: TokenArguments,
+}
+
+#[derive(Debug, clap::Args)]
+struct TokenArguments {
+    /// Shared library of the token that holds the key. The PIN comes from the terminal,
+    /// VIDALIA_PIN_FILE or VIDALIA_PIN
+    #[arg(long, value_name = "FILE", requires_all = ["token_label", "key_label"])]
+    pkcs11_module: Option<PathBuf>,
+    /// Label of the token
+    #[arg(long, value_name = "LABEL", requires = "pkcs11_module")]
+    token_label: Option<String>,
+    /// Label of the Ed25519 key pair on the token
+    #[arg(long, value_name = "LABEL", requires = "pkcs11_module")]
+    key_label: Option<String>,
+}
+
+impl TokenArguments {
+    fn build_key(self) -> std::io::Result<Option<TokenKey>> {
+        let module = self.pkcs11_module.map(std::path::absolute).transpose()?;
+        let labels = self.token_label.zip(self.key_label);
+        Ok(module
+            .zip(labels)
+            .map(|(module, (token_label, key_label))| TokenKey {
+                module,
+                token_label,
+                key_label,
+            }))
+    }
+}
+
+#[derive(Debug, clap::Args)]
+#[command(group = clap::ArgGroup::new("source").required(true).args(["pkcs11_module", "command"]))]
+pub struct LinkArguments {
+    /// Key file to create
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    #[command(flatten)]
+    token: TokenArguments,
+    /// Public key for which the command signs
+    #[arg(long, value_name = "HEX", conflicts_with = "pkcs11_module")]
+    public_key: Option<PublicKey>,
+    /// Time after which the command is killed
+    #[arg(long, value_name = "S", default_value_t = 15, conflicts_with = "pkcs11_module",
+        value_parser = clap::value_parser!(u8).range(1..))]
+    signer_timeout_seconds: u8,
+    /// Program and arguments, which always run in the current directory and without a shell
+    #[arg(last = true, requires = "public_key")]
+    command: Vec<String>,
+}
+
+#[derive(Debug, clap::Subcommand)]
+pub enum PassphraseCommand {
+    /// Add a passphrase to a key file, or change it
+    Set(ShowArguments),
+    /// Store the key without a passphrase
+    Remove(ShowArguments),
 }
 
 #[derive(Debug, clap::Args)]
@@ -90,11 +155,42 @@ struct NewKeys {
     remove_recovery_key: bool,
 }
 
-pub fn generate_key(arguments: &GenerateArguments, output: Output) -> CommandResult {
-    Ok(print_key(
-        &account_keys::generate_key(&arguments.output)?,
-        output,
-    ))
+pub async fn generate_key(arguments: GenerateArguments, output: Output) -> CommandResult {
+    let path = &arguments.output;
+    let report = match arguments.token.build_key()? {
+        Some(key) => link_token_key(path, key, TokenKeyOrigin::Generated, &read_secret).await,
+        None if arguments.encrypt => account_keys::generate_encrypted_key(path, &read_secret),
+        None => account_keys::generate_key(path),
+    };
+    Ok(print_key(&report?, output))
+}
+
+pub async fn link_key(mut arguments: LinkArguments, output: Output) -> CommandResult {
+    let path = &arguments.output;
+    let report = match arguments.token.build_key()? {
+        Some(key) => link_token_key(path, key, TokenKeyOrigin::Existing, &read_secret).await,
+        None => {
+            let command = CommandKey {
+                program: arguments.command.remove(0),
+                arguments: arguments.command,
+                working_directory: std::env::current_dir()?,
+                timeout_seconds: arguments.signer_timeout_seconds,
+            };
+            let public_key = arguments
+                .public_key
+                .expect("a command requires --public-key");
+            link_command_key(path, command, public_key).await
+        }
+    };
+    Ok(print_key(&report?, output))
+}
+
+pub fn change_passphrase(command: PassphraseCommand, output: Output) -> CommandResult {
+    let report = match command {
+        PassphraseCommand::Set(file) => account_keys::set_passphrase(&file.key, &read_secret),
+        PassphraseCommand::Remove(file) => account_keys::remove_passphrase(&file.key, &read_secret),
+    };
+    Ok(print_key(&report?, output))
 }
 
 pub fn show_key(arguments: &ShowArguments, output: Output) -> CommandResult {
@@ -105,7 +201,10 @@ pub fn print_key(report: &KeyReport, output: Output) -> ExitStatus {
     let account = report.checksummed_account.as_deref().unwrap_or("none yet");
     output.print_result(
         &json!(report),
-        format_args!("public key  {}\naccount     {account}", report.public_key),
+        format_args!(
+            "public key  {}\naccount     {account}\nprotection  {}",
+            report.public_key, report.protection
+        ),
     );
     ExitStatus::Success
 }
@@ -114,7 +213,7 @@ pub fn print_key(report: &KeyReport, output: Output) -> ExitStatus {
 pub fn read_public_key(argument: &Path) -> anyhow::Result<PublicKey> {
     match argument.to_str().and_then(|text| text.parse().ok()) {
         Some(public_key) => Ok(public_key),
-        None => Ok(load_key(argument)?.1.get_public_key()),
+        None => Ok(StoredKey::load_file(argument)?.public_key),
     }
 }
 
@@ -132,11 +231,21 @@ pub async fn bind_key(arguments: BindArguments, output: Output) -> CommandResult
 }
 
 pub async fn rotate_key(arguments: RotateArguments, output: Output) -> CommandResult {
+    let [old, new] = [&arguments.signer.key, &arguments.keys.new_key].map(|path| {
+        let stored = path.is_file().then(|| StoredKey::load_file(path).ok());
+        stored.flatten().map(|stored| stored.is_protected())
+    });
+    if (old, new) == (Some(true), Some(false)) {
+        print_diagnostic(format_args!(
+            "warning: unlike --key, --new-key has no protection; run `vidalia passphrase set --key {}`",
+            arguments.keys.new_key.display()
+        ));
+    }
     replace_keys(arguments.signer.open_session()?, arguments.keys, output).await
 }
 
 pub async fn recover_key(arguments: RecoverArguments, output: Output) -> CommandResult {
-    let (_, key) = load_key(&arguments.recovery_key)?;
+    let key = StoredKey::load_file(&arguments.recovery_key)?.open_signer(&read_secret)?;
     let session = Session {
         client: arguments.registry.create_client()?,
         account: arguments.account,
@@ -152,8 +261,9 @@ async fn replace_keys(session: Session, keys: NewKeys, output: Output) -> Comman
         (None, true) => RecoveryKeyChange::Remove,
         (None, false) => RecoveryKeyChange::Keep,
     };
+    let (client, account) = (&session.client, session.account);
     let operation =
-        plan_key_replacement(&session.client, session.account, &keys.new_key, change).await?;
+        plan_key_replacement(client, account, &keys.new_key, change, &read_new_key_secret).await?;
     Ok(report_acknowledgment(
         &session.submit_operations(vec![operation]).await?,
         output,

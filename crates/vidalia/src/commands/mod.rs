@@ -4,6 +4,7 @@ mod bulk_session;
 mod bundle;
 mod capacity;
 mod clerk;
+mod completions;
 mod deals;
 mod demo;
 mod devnet;
@@ -27,7 +28,7 @@ mod writes;
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 use vidalia_cli::{failure::report_failure, output::Output};
 
 use self::{
@@ -89,6 +90,11 @@ enum Command {
     Changes(history::ChangesArguments),
     /// Create a key file and print its public key
     Keygen(keys::GenerateArguments),
+    /// Create a key file for a key that is on a PKCS#11 token or behind a signer command
+    LinkKey(keys::LinkArguments),
+    /// Set, change or remove the passphrase of a key file
+    #[command(subcommand)]
+    Passphrase(keys::PassphraseCommand),
     /// Print the public key and the account of a key file
     ShowKey(keys::ShowArguments),
     /// Record in a key file which account it signs for, after checking that with a proof
@@ -138,6 +144,8 @@ enum Command {
     Doctor(node::ConfigArguments),
     /// Serve verified checkpoints and proofs from a cache, without keys or state
     Mirror(mirror::MirrorArguments),
+    /// Print the completion script of a shell
+    Completions { shell: clap_complete::Shell },
 }
 
 impl Arguments {
@@ -167,7 +175,12 @@ impl Arguments {
             Command::Title(arguments) => block_on(history::show_title(arguments, output)),
             Command::Request(arguments) => block_on(history::show_request(arguments, output)),
             Command::Changes(arguments) => block_on(history::show_changes(arguments, output)),
-            Command::Keygen(arguments) => keys::generate_key(&arguments, output),
+            Command::Keygen(arguments) => block_on(keys::generate_key(arguments, output)),
+            Command::LinkKey(arguments) => block_on(keys::link_key(arguments, output)),
+            Command::Passphrase(command) => keys::change_passphrase(command, output),
+            Command::Completions { shell } => {
+                completions::print_script(shell, Self::command(), output)
+            }
             Command::ShowKey(arguments) => keys::show_key(&arguments, output),
             Command::BindKey(arguments) => block_on(keys::bind_key(arguments, output)),
             Command::RotateKey(arguments) => block_on(keys::rotate_key(arguments, output)),

@@ -1,13 +1,17 @@
 //! The options of every command that talks to a registry.
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::Result;
-use vidalia_client::{Client, ClientOptions};
-use vidalia_crypto::SigningKey;
+use vidalia_cli::secrets::read_secret;
+use vidalia_client::{Client, ClientOptions, RequestSigner};
 use vidalia_system::files::read_json;
 use vidalia_types::{AccountId, Acknowledgment, Operation, Signer};
-use vidalia_workflows::key_file::KeyFile;
+use vidalia_workflows::key_file::StoredKey;
 
 use super::{interruption::run_interruptible_write, request_proof_file::RequestProofFile};
 
@@ -48,7 +52,7 @@ pub struct SignerArguments {
 
 impl SignerArguments {
     pub fn open_session(&self) -> Result<Session> {
-        let KeyFile { account, key } = KeyFile::load_file(&self.key)?;
+        let (account, key) = open_key(&self.key)?;
         Ok(Session {
             client: self.registry.create_client()?,
             account,
@@ -58,12 +62,18 @@ impl SignerArguments {
     }
 }
 
+/// Returns the account and the signer of the key file at `path`, of any kind.
+pub fn open_key(path: &Path) -> Result<(AccountId, Arc<dyn RequestSigner>)> {
+    let stored = StoredKey::load_file(path)?;
+    Ok((stored.require_account()?, stored.open_signer(&read_secret)?))
+}
+
 /// A client, and the account for which it signs.
 pub struct Session {
     pub client: Client,
     pub account: AccountId,
     pub proof_file: RequestProofFile,
-    pub key: SigningKey,
+    pub key: Arc<dyn RequestSigner>,
 }
 
 impl Session {

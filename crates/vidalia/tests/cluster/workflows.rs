@@ -105,8 +105,14 @@ async fn replace_key_and_verify_its_request_proof_in_a_spawned_task() {
             "{error:?}"
         );
 
-        let operation =
-            plan_key_replacement(&client, account, &key_path, RecoveryKeyChange::Remove).await?;
+        let operation = plan_key_replacement(
+            &client,
+            account,
+            &key_path,
+            RecoveryKeyChange::Remove,
+            &|_| unreachable!(),
+        )
+        .await?;
         let request =
             (client.sign_operations(&key, Signer::Account(account), vec![operation])).await?;
         let id = client.submit_request(&request).await?.result.request_id;

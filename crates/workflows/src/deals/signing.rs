@@ -2,11 +2,12 @@
 
 use std::path::Path;
 
-use vidalia_client::{Client, ProofTarget, list_leg_requests};
-use vidalia_crypto::SigningKey;
+use vidalia_client::{
+    Client, ProofTarget, RequestSigner, SubmitError, UnsignedRequest, list_leg_requests,
+};
 use vidalia_types::{
-    AccountId, Extension, LegSignature, MAX_APPROVALS, Operation, PublicKey, REQUEST_NAMESPACE,
-    RequestId, Signature, SignedDeal,
+    AccountId, Extension, LegSignature, MAX_APPROVALS, Operation, PublicKey, RequestId, Signature,
+    SignedDeal,
 };
 
 use super::{
@@ -147,11 +148,15 @@ pub async fn sign_deal(
     client: &Client,
     (path, file): (&Path, &DealFile),
     account: AccountId,
-    key: &SigningKey,
+    key: &dyn RequestSigner,
 ) -> Result<Signing> {
     let plan = plan_signing(client, file, account, key.get_public_key()).await?;
-    let signatures =
-        Vec::from_iter((plan.legs.iter()).map(|(_, id)| key.sign(REQUEST_NAMESPACE, &id.0)));
+    let mut signatures = Vec::new();
+    for &(index, _) in &plan.legs {
+        let leg = UnsignedRequest::build_leg(file.registry_id, plan.key, &file.deal, index.into());
+        let signed = key.sign_request(leg).await.map_err(SubmitError::from)?;
+        signatures.push(signed.get_signature());
+    }
     let file = file.update_signatures(path, |file| plan.add_signatures(file, &signatures))?;
     Ok(plan.finish_signing(file))
 }

@@ -8,12 +8,17 @@ from typing import Protocol, Self
 from nacl.signing import SigningKey
 
 from vidalia.codec import U8, U32, U64, Bytes32, JsonInput, encode_struct, parse_struct
-from vidalia.errors import VidaliaError, check_equal
+from vidalia.errors import VerifyError, VidaliaError, check_equal
 from vidalia.formats import FORMAT_VERSION, Acknowledgment
+from vidalia.json_text import parse_json
 from vidalia.operations import Operation, encode_operation
 
 _REQUEST_NAMESPACE = b"vidalia/req/v1"
 _KEY_FILE_VERSION = 1
+_PROTECTED_KEY_MESSAGE = (
+    "the key file has a passphrase, a token or a signer command, which only the vidalia command "
+    "opens; pass an object with account, public_key and sign_message instead"
+)
 _ACCOUNT_SIGNER_VARIANT = 0
 _EXPIRY_OFFSET = 32 + 64 + 1 + 5
 """Bytes of the public key, signature, format version and signer, which precede the expiry."""
@@ -102,6 +107,9 @@ class AccountKey:
     @classmethod
     def parse_file(cls, document: JsonInput) -> Self:
         """Parses the content of a key file of the `vidalia` command."""
+        value = parse_json(document) if isinstance(document, str | bytes) else document
+        if isinstance(value, dict) and "key_source" in value:
+            raise VerifyError("malformed", _PROTECTED_KEY_MESSAGE)
         stored = parse_struct(_KeyFile, document, "key")
         check_equal("malformed", "format_version", _KEY_FILE_VERSION, stored.format_version)
         return cls(stored.account, stored.seed)

@@ -2,6 +2,7 @@
 
 use std::{
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
@@ -21,14 +22,13 @@ use vidalia_workflows::{
         DealFile, DealOptions, DealStatus, PartyStep, count_new_receipts, determine_ending,
         draft_approval, draft_deal, find_obstacle, review_deal, sign_deal,
     },
-    key_file::KeyFile,
     reports::WriteReport,
 };
 
 use super::duration::parse_duration;
 use crate::commands::{
     documents::text::Describe,
-    registry::{RegistryArguments, Session, SignerArguments},
+    registry::{RegistryArguments, Session, SignerArguments, open_key},
     request_proof_file::RequestProofFile,
 };
 
@@ -223,12 +223,12 @@ async fn add_signature(arguments: SignArguments, output: Output) -> CommandResul
 }
 
 async fn submit_deal(arguments: SubmitArguments, output: Output) -> CommandResult {
-    let KeyFile { account, key } = match &arguments.key {
-        Some(path) => KeyFile::load_file(path)?,
-        None => KeyFile {
-            account: LEDGER_ACCOUNT,
-            key: SigningKey::generate(&mut rand::rng()),
-        },
+    let (account, key) = match &arguments.key {
+        Some(path) => open_key(path)?,
+        None => (
+            LEDGER_ACCOUNT,
+            Arc::new(SigningKey::generate(&mut rand::rng())) as _,
+        ),
     };
     let (client, proof_file) = (arguments.registry.create_client()?, arguments.proof_file);
     let session = Session {
