@@ -1,4 +1,5 @@
-//! Batched hashing of leaves and nodes. With AVX-512, 16 messages of equal length hash at once.
+//! Batched hashing of leaves and nodes. With AVX-512, 16 messages of equal length hash at once, and
+//! with only the SHA extensions 4.
 
 use commonware_cryptography::{Hasher, Sha256};
 use commonware_parallel::Sequential;
@@ -7,19 +8,47 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 /// Number of messages per library call: a multiple of the SIMD width that stays in the L1 cache.
 pub(crate) const BATCH_LENGTH: usize = 64;
+#[cfg(target_arch = "x86_64")]
+const MIN_AVX512_MESSAGES: usize = 16;
 
 /// A leaf that is stored in a fixed number of bytes.
 pub trait Record: FromBytes + IntoBytes + Immutable + Copy + Send + Sync {
-    type Message: AsRef<[u8]> + Sync;
+    type Message: Message;
 
     /// Returns the byte 0 followed by the leaf that this record represents at `index`.
     fn build_leaf_message(&self, index: usize) -> Self::Message;
 }
 
+/// An input of SHA-256.
+pub trait Message: AsRef<[u8]> + Sync + Sized {
+    /// Returns the hash of each of `messages`, if this type has a quicker way than the library.
+    fn try_hash_batch(_messages: &[Self]) -> Option<Vec<Hash>> {
+        None
+    }
+}
+
+impl Message for Vec<u8> {}
+
+impl Message for &[u8] {}
+
+impl<const LENGTH: usize> Message for [u8; LENGTH] {
+    #[cfg(target_arch = "x86_64")]
+    fn try_hash_batch(messages: &[Self]) -> Option<Vec<Hash>> {
+        // The library hashes 16 messages at once with AVX-512.
+        if messages.len() >= MIN_AVX512_MESSAGES && is_x86_feature_detected!("avx512bw") {
+            return None;
+        }
+        crate::sha_lanes::try_hash_messages(messages)
+    }
+}
+
 /// Returns the SHA-256 hash of each of `messages`.
-pub(crate) fn hash_messages<M: AsRef<[u8]> + Sync>(messages: &[M]) -> impl Iterator<Item = Hash> {
-    let digests = Sha256::hash_many(messages, &Sequential);
-    digests.into_iter().map(|digest| Hash(digest.0))
+pub(crate) fn hash_messages<M: Message>(messages: &[M]) -> impl Iterator<Item = Hash> {
+    let hashes = M::try_hash_batch(messages).unwrap_or_else(|| {
+        let digests = Sha256::hash_many(messages, &Sequential);
+        digests.into_iter().map(|digest| Hash(digest.0)).collect()
+    });
+    hashes.into_iter()
 }
 
 /// Returns the message whose hash is the parent of `left` and `right`.

@@ -20,6 +20,8 @@ mod packed_tree;
 mod parallel;
 mod persistent_tree;
 mod record_tree;
+#[cfg(target_arch = "x86_64")]
+mod sha_lanes;
 mod sparse;
 mod subtree;
 mod undo;
@@ -27,7 +29,8 @@ mod view;
 
 pub use frontier::Frontier;
 pub use hashing::{
-    Record, append_path, compute_head, compute_root, hash_groups, hash_leaves, hash_records,
+    Message, Record, append_path, compute_head, compute_root, hash_groups, hash_leaves,
+    hash_records,
 };
 pub use levels::Levels;
 pub use log_tree::{LogTree, LogView};

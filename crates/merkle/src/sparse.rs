@@ -190,7 +190,7 @@ impl<R: Record> SparseChunk<R> {
     }
 
     /// Returns the nodes of `PAGE_LEVEL`, if this is the chunk `chunk_index`.
-    pub(crate) fn hash_pages(&self, chunk_index: usize) -> Vec<Hash> {
+    pub fn hash_pages(&self, chunk_index: usize) -> Vec<Hash> {
         let start = chunk_index << CHUNK_LEVEL;
         let records = self.iterate_records(start..start + CHUNK_LENGTH);
         let records = Vec::from_iter(records.map(|(index, record)| (index, *record)));
