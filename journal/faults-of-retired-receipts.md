@@ -38,4 +38,11 @@ The history checker found only checkpoints later than 3 s, in the registries in 
 got `PeriodExpired`, as specified. Two proofs differed from the script's expectation within 2 s of a cancellation; it had asked for no period after it.
 
 Not tried: a power loss of a real disk, a restart of a whole registry from backups alone, and more than 310,000 receipts.
-A chunk is repaired only from a peer whose whole file is intact, so damage to different pages of one chunk at every operator is permanent.
+
+## Repair by page
+
+The first repair fetched a whole chunk of the newest snapshot, which a peer could serve only from an intact file. Damage to different
+pages of one chunk at every operator was therefore permanent, although every record still existed. Memory has the root of each page, so
+a peer now sends the pages of its latest state that it can verify, and the operator keeps those that match its own roots. That also
+removed the need for equal snapshots. Pages carry their index and a checksum, so a scan finds them behind a damaged table of offsets.
+A request for single pages would save at most 170 KB for each peer asked, and was not built.

@@ -55,6 +55,7 @@ pub use genesis::{
 pub use ledger::Ledger;
 pub use queries::{MAX_LISTING_LENGTH, SiteUsage, VersionHeight};
 pub use reader::LedgerReader;
+pub use retired::PageSource;
 pub use shared_state::LedgerContext;
 pub use signer_keys::KeyRole;
 pub use snapshot::{

@@ -68,6 +68,14 @@ pub(crate) fn unpack_block(input: &mut &[u8], records: &mut [ReceiptRecord]) -> 
     Some(())
 }
 
+/// Returns the length of the block that `input` starts with, which may exceed that of `input`.
+pub(crate) fn measure_block(input: &[u8]) -> Option<usize> {
+    FIELDS.iter().try_fold(0, |offset, _| {
+        let bit_count = input.get(offset + 4).filter(|count| **count <= 32)?;
+        Some(offset + 5 + BitPacker4x::compressed_block_size(*bit_count))
+    })
+}
+
 /// Appends the number of `records` and their blocks to `output`.
 pub(crate) fn pack_records(records: &[ReceiptRecord], output: &mut Vec<u8>) {
     output.extend_from_slice(&(records.len() as u32).to_le_bytes());

@@ -67,10 +67,12 @@ pub(crate) enum Event {
     AssemblerOpened(Arc<SnapshotAssembler>),
     ChunkStored(ChunkId),
     SnapshotStored,
-    /// The chunks that would repair files of retired receipts.
-    RepairChunksListed(Vec<ChunkId>),
-    /// `None` if the chunk was valid but too old.
-    RetiredRepaired(Option<ChunkId>),
+    /// The file of retired receipts has those pages of `peer` that it lacked.
+    RetiredPagesStored {
+        peer: OperatorId,
+        chunk_index: u32,
+        is_intact: bool,
+    },
     Backfill(BackfillEvent),
     Scrubbed(ScrubCursor),
     HandoverItemSelected(Option<Message>, HandoverCursor),

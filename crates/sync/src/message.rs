@@ -65,6 +65,8 @@ pub enum Item {
         root: StateRoot,
         page_index: u32,
     },
+    /// The intact pages of the chunk of receipts with this index, in the peer's latest state.
+    RetiredPages(u32),
 }
 
 /// A state sync message. Servers keep no session, so any message may be lost or repeated.

@@ -254,10 +254,10 @@ impl RepairClient {
         {
             return terms.verify_response(worker, from, start..end, bytes.unwrap_or_default());
         }
-        if let Item::Chunk(id) = item
+        if let Item::RetiredPages(index) = item
             && is_needed
         {
-            return (self.retired).verify_response(worker, from, id, bytes.unwrap_or_default());
+            return (self.retired).verify_response(worker, from, index, bytes.unwrap_or_default());
         }
         let Some(sources) = &self.sources else {
             return;
@@ -303,12 +303,14 @@ impl RepairClient {
                 let terms = TermsTransfer::new(self.context.bulk.clone(), manifest);
                 self.terms_repair = TermsRepair::Running(terms.restrict_to_segment(*segment));
             }
-            (Event::RepairChunksListed(ids), ..) => {
-                self.retired.request_chunks(worker, now_ms, ids)
-            }
-            (Event::RetiredRepaired(id), ..) => {
-                id.iter().for_each(|id| self.retired.finish_chunk(id))
-            }
+            (
+                Event::RetiredPagesStored {
+                    peer,
+                    chunk_index,
+                    is_intact,
+                },
+                ..,
+            ) => (self.retired).finish_response((worker, now_ms), peer, chunk_index, is_intact),
             (Event::Scrubbed(cursor), ..) => self.scrubber.finish_step(now_ms, cursor),
             (Event::ManifestMissing, ..) => self.terms_repair = TermsRepair::Impossible,
             (Event::Terms(event), TermsRepair::Running(terms), _) => {
@@ -369,6 +371,7 @@ impl RepairClient {
         let former_source = self.get_former_source();
         let is_source = |peer, item: &Item| match item {
             Item::History { .. } => self.blocks.is_source(peer),
+            Item::RetiredPages(index) if !self.retired.is_source(peer, *index) => false,
             _ => Some(peer) != former_source,
         };
         let mut actions = Vec::new();

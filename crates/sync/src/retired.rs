@@ -1,80 +1,87 @@
-//! Replaces damaged files of retired receipts with chunks of the newest snapshot.
-//!
-//! Peers have the same snapshots at about the same time. A round that they cannot serve, or whose
-//! snapshot precedes the pruning, ends at its deadline, and the next one starts from a later snapshot.
+//! Collects the pages that damaged files of retired receipts lack, from one peer after another.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use vidalia_ledger::{ChunkId, LedgerReader, verify_chunk};
+use vidalia_ledger::LedgerReader;
 use vidalia_types::OperatorId;
 
-use crate::{Item, Message, action::Event, worker::Worker};
+use crate::{Item, action::Event, worker::Worker};
 
 const MAX_ROUND_CHUNKS: usize = 64;
+/// A round ends after this long without a response. The next one asks all peers again.
 const ROUND_TIMEOUT_MS: u64 = 10_000;
 
 pub(crate) struct RetiredRepair {
     reader: LedgerReader,
-    /// The chunks of the round whose files are not repaired.
-    requested: BTreeSet<ChunkId>,
-    next_round_ms: u64,
+    /// The chunks of the round whose files are not repaired, and the peers that have sent pages.
+    senders: BTreeMap<u32, BTreeSet<OperatorId>>,
+    /// The next round starts here, so that files that no peer can repair exclude no others.
+    next_chunk_index: u32,
+    round_deadline_ms: u64,
 }
 
 impl RetiredRepair {
     pub(crate) fn new(reader: LedgerReader) -> Self {
         Self {
             reader,
-            requested: BTreeSet::new(),
-            next_round_ms: 0,
+            senders: BTreeMap::new(),
+            next_chunk_index: 0,
+            round_deadline_ms: 0,
         }
     }
 
     pub(crate) fn start_due_round(&mut self, worker: &mut Worker, now_ms: u64) {
-        if now_ms >= self.next_round_ms && self.reader.count_damaged_files() > 0 {
-            self.next_round_ms = u64::MAX;
-            // This makes the peers open their newest snapshots.
-            worker.broadcast_message(&Message::ListOffers);
-            let reader = self.reader.clone();
-            worker.run_job("list_repair_chunks", move || {
-                (reader.list_repair_chunks(MAX_ROUND_CHUNKS)).map(Event::RepairChunksListed)
-            });
+        if !self.senders.is_empty() {
+            if now_ms < self.round_deadline_ms {
+                return;
+            }
+            self.senders.clear();
+            (worker.fetcher).retain_items(|item| !matches!(item, Item::RetiredPages(_)));
+        }
+        self.round_deadline_ms = now_ms + ROUND_TIMEOUT_MS;
+        for index in (self.reader).list_damaged_chunks(self.next_chunk_index, MAX_ROUND_CHUNKS) {
+            self.senders.insert(index, BTreeSet::new());
+            worker.fetcher.add_item(Item::RetiredPages(index));
+            self.next_chunk_index = index + 1;
         }
     }
 
-    pub(crate) fn request_chunks(&mut self, worker: &mut Worker, now_ms: u64, ids: Vec<ChunkId>) {
-        (self.requested, self.next_round_ms) =
-            (ids.into_iter().collect(), now_ms + ROUND_TIMEOUT_MS);
-        (worker.fetcher)
-            .retain_items(|item| !matches!(item, Item::Chunk(id) if !self.requested.contains(id)));
-        (self.requested.iter()).for_each(|id| worker.fetcher.add_item(Item::Chunk(*id)));
+    pub(crate) fn is_source(&self, peer: OperatorId, chunk_index: u32) -> bool {
+        (self.senders.get(&chunk_index)).is_some_and(|senders| !senders.contains(&peer))
     }
 
+    /// An honest peer can lack pages or have older ones, so no response counts as invalid.
     pub(crate) fn verify_response(
         &self,
         worker: &mut Worker,
         peer: OperatorId,
-        id: ChunkId,
+        chunk_index: u32,
         bytes: Vec<u8>,
     ) {
-        let reader = self.reader.clone();
-        worker.run_verification(
-            "repair_retired_receipts",
-            peer,
-            Item::Chunk(id),
-            move || {
-                let result =
-                    verify_chunk(&id, &bytes).then(|| reader.repair_retired_file(&id, &bytes));
-                Ok(result
-                    .transpose()?
-                    .map(|is_repaired| Event::RetiredRepaired(is_repaired.then_some(id))))
-            },
-        );
+        let (reader, item) = (self.reader.clone(), Item::RetiredPages(chunk_index));
+        worker.run_verification("repair_retired_receipts", peer, item, move || {
+            Ok(Some(Event::RetiredPagesStored {
+                peer,
+                chunk_index,
+                is_intact: reader.repair_retired_file(chunk_index, &bytes)?,
+            }))
+        });
     }
 
-    pub(crate) fn finish_chunk(&mut self, id: &ChunkId) {
-        tracing::info!(chunk = id.index, "repaired a file of retired receipts");
-        if self.requested.remove(id) && self.requested.is_empty() && self.next_round_ms < u64::MAX {
-            self.next_round_ms = 0;
+    pub(crate) fn finish_response(
+        &mut self,
+        (worker, now_ms): (&mut Worker, u64),
+        peer: OperatorId,
+        chunk_index: u32,
+        is_intact: bool,
+    ) {
+        self.round_deadline_ms = now_ms + ROUND_TIMEOUT_MS;
+        if is_intact {
+            tracing::info!(chunk = chunk_index, "repaired a file of retired receipts");
+            self.senders.remove(&chunk_index);
+        } else if let Some(senders) = self.senders.get_mut(&chunk_index) {
+            senders.insert(peer);
+            worker.fetcher.add_item(Item::RetiredPages(chunk_index));
         }
     }
 }

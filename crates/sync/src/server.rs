@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use parking_lot::Mutex;
 use vidalia_crypto::SignatureScheme;
-use vidalia_ledger::{LedgerContext, LedgerReader, LedgerResult, Manifest, TERMS_PER_CHUNK};
+use vidalia_ledger::{
+    ChunkId, LedgerContext, LedgerReader, LedgerResult, Manifest, PageSource, Section,
+    TERMS_PER_CHUNK,
+};
 use vidalia_storage::{
     LogReader, SEGMENT_TERMS, SignatureSlot, StorageResult, TermsChunk, TermsReader,
     ignore_corruption, salvage_terms_segment,
@@ -30,6 +33,8 @@ use crate::{
 const IDLE_TIMEOUT_MS: u64 = 10_000;
 /// What a listing of the bulk directory counts toward a client's rate.
 const CHARGED_BYTES_PER_LISTING: usize = 256 << 10;
+/// What the verification of a file of retired receipts counts.
+const CHARGED_BYTES_PER_RETIRED_FILE: usize = 1 << 20;
 /// What the records that yield one node of a path in the blocks tree count.
 const CHARGED_BYTES_PER_NODE: usize = 16 << 10;
 
@@ -39,6 +44,7 @@ pub struct SyncServer {
     context: LedgerContext,
     /// `None` while no ledger is loaded.
     terms: Option<TermsReader>,
+    pages: PageSource,
     log: Option<LogReader>,
     /// Whether `prune_history` is set, so that no handover can rely on `log`.
     pub is_pruning: bool,
@@ -59,6 +65,7 @@ impl SyncServer {
         Self {
             context,
             terms: None,
+            pages: PageSource::default(),
             log: None,
             is_pruning: false,
             verifier: None,
@@ -72,14 +79,15 @@ impl SyncServer {
         }
     }
 
-    /// Serves the terms of the ledger of `reader`. The server does not keep that ledger in memory.
+    /// Serves the terms and pages of the ledger of `reader`, without keeping it in memory.
     pub fn set_reader(&mut self, reader: LedgerReader) {
         self.terms = Some(reader.get_terms_reader());
+        self.pages = reader.get_page_source();
     }
 
     /// Serves whatever the terms files still hold, because the ledger has ended.
     pub fn clear_reader(&mut self) {
-        self.terms = None;
+        (self.terms, self.pages) = (None, PageSource::default());
     }
 
     /// Reports `peers` as the current and incoming operators.
@@ -220,9 +228,10 @@ impl SyncServer {
             Item::Terms { start, end } => Ok(self
                 .read_terms(start..end, hashed_bytes)?
                 .map(TermsChunk::into_bytes)),
-            Item::Chunk(id) => {
-                self.open_snapshots(false)?
-                    .read_chunk(self.request_ms, self.client, &id)
+            Item::Chunk(id) => self.read_chunk(&id, hashed_bytes),
+            Item::RetiredPages(index) => {
+                *hashed_bytes += CHARGED_BYTES_PER_RETIRED_FILE;
+                self.pages.read_pages(index)
             }
             Item::History { start, end } => {
                 self.read_log(|log| read_page(log, start..end, self.page_limit))
@@ -252,6 +261,18 @@ impl SyncServer {
                 self.read_log(|log| read_checkpoints(log, start..end))
             }
         }
+    }
+
+    /// A rebuild needs whole chunks, so one that cannot be read starts the repair of its file.
+    fn read_chunk(&self, id: &ChunkId, hashed_bytes: &mut usize) -> LedgerResult<Option<Vec<u8>>> {
+        let bytes = (self.open_snapshots(false)?).read_chunk(self.request_ms, self.client, id)?;
+        if bytes.is_none()
+            && id.section == Section::Receipts
+            && self.pages.scrub_file(id.index as u32)?
+        {
+            *hashed_bytes += CHARGED_BYTES_PER_RETIRED_FILE;
+        }
+        Ok(bytes)
     }
 
     fn read_manifest(

@@ -1,18 +1,22 @@
 //! The file of a pruned chunk: a header, the end offset of each page, and the pages. A page is a
 //! packed block, its index in the registry, and their checksum.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use parking_lot::Mutex;
 use vidalia_merkle::{CHUNK_LENGTH, PAGE_LENGTH, SparseChunk};
 use vidalia_storage::{
-    FileFormat, FileSystem, HEADER_BYTES, StorageError, StorageResult, TEMPORARY_SUFFIX,
-    append_checksum, parse_file_number, strip_checksum,
+    CHECKSUM_BYTES, FileFormat, FileSystem, HEADER_BYTES, StorageError, StorageResult,
+    TEMPORARY_SUFFIX, append_checksum, ignore_corruption, parse_file_number, salvage_file,
+    strip_checksum,
 };
 use zerocopy::{FromBytes, FromZeros, IntoBytes, little_endian::U32};
 
 use crate::{
-    packing::{BLOCK_LENGTH, pack_block, unpack_block},
+    packing::{BLOCK_LENGTH, measure_block, pack_block, unpack_block},
     records::ReceiptRecord,
 };
 
@@ -21,10 +25,13 @@ const FORMAT: FileFormat = FileFormat {
     version: 1,
 };
 const PREFIX: &str = "retired/receipts-";
-const PAGE_COUNT: usize = CHUNK_LENGTH / PAGE_LENGTH;
+pub(super) const PAGE_COUNT: usize = CHUNK_LENGTH / PAGE_LENGTH;
 const PAGES_OFFSET: usize = HEADER_BYTES + 4 * PAGE_COUNT;
 const MAX_PAGE_BYTES: usize = 2 * PAGE_LENGTH * size_of::<ReceiptRecord>();
 const _: () = assert!(PAGE_LENGTH == BLOCK_LENGTH);
+
+/// The records of some pages of one chunk, by the index of the page in the chunk.
+pub(super) type Pages = BTreeMap<usize, Vec<ReceiptRecord>>;
 
 /// What the readers and writers of the files share.
 #[derive(Default)]
@@ -45,20 +52,75 @@ pub(super) fn list_chunks(data: &dyn FileSystem) -> StorageResult<BTreeSet<usize
     Ok(numbers.map(|number| number as usize).collect())
 }
 
+pub(super) fn split_pages(records: &[ReceiptRecord]) -> Pages {
+    let pages = records.chunks(PAGE_LENGTH).map(<[_]>::to_vec);
+    pages.enumerate().collect()
+}
+
+/// Returns the end offset of each page of chunk `chunk_index`, and the bytes of `pages`.
+pub(super) fn encode_pages(chunk_index: usize, pages: &Pages) -> (Vec<U32>, Vec<u8>) {
+    let (mut ends, mut bytes) = (Vec::with_capacity(PAGE_COUNT), Vec::new());
+    for page in 0..PAGE_COUNT {
+        if let Some(records) = pages.get(&page) {
+            let start = bytes.len();
+            pack_block(records, &mut bytes);
+            bytes.extend_from_slice(&((chunk_index * PAGE_COUNT + page) as u32).to_le_bytes());
+            append_checksum(&mut bytes, start);
+        }
+        ends.push(U32::new(bytes.len() as u32));
+    }
+    (ends, bytes)
+}
+
+/// Fills `records` from `bytes` if those are the intact page with the index `page` in the registry.
+fn decode_page(bytes: &[u8], page: usize, records: &mut [ReceiptRecord]) -> Option<()> {
+    let mut block = strip_checksum(bytes)?.strip_suffix(&(page as u32).to_le_bytes())?;
+    unpack_block(&mut block, records)
+}
+
+/// Returns the intact pages of chunk `chunk_index` that start at any offset of `bytes`.
+pub(super) fn find_pages(chunk_index: usize, bytes: &[u8]) -> Pages {
+    let find_page = |bytes: &[u8]| {
+        let block_length = measure_block(bytes)?;
+        let page = u32::from_le_bytes(*bytes.get(block_length..)?.first_chunk()?) as usize;
+        let length = block_length + size_of::<u32>() + CHECKSUM_BYTES;
+        (page / PAGE_COUNT == chunk_index && length <= bytes.len()).then_some((page, length))
+    };
+    let bytes = &bytes[..bytes.len().min(PAGES_OFFSET + PAGE_COUNT * MAX_PAGE_BYTES)];
+    let (mut pages, mut offset) = (Pages::new(), 0);
+    let mut records = [ReceiptRecord::new_zeroed(); PAGE_LENGTH];
+    while offset < bytes.len() {
+        offset += match find_page(&bytes[offset..]) {
+            Some((page, length))
+                if decode_page(&bytes[offset..][..length], page, &mut records).is_some() =>
+            {
+                pages.insert(page % PAGE_COUNT, records.to_vec());
+                length
+            }
+            _ => 1,
+        };
+    }
+    pages
+}
+
+/// Returns the intact pages in the file of chunk `chunk_index`, even if its offsets are damaged.
+pub(super) fn salvage_pages(data: &dyn FileSystem, chunk_index: usize) -> StorageResult<Pages> {
+    let name = format_name(chunk_index);
+    let bytes = (data.open_file(&name))
+        .and_then(|file| file.map_or(Ok(Vec::new()), |file| salvage_file(&*file)));
+    let bytes = ignore_corruption(bytes.map_err(StorageError::into_recoverable))?;
+    let bytes = bytes.unwrap_or_default();
+    ignore_corruption(FORMAT.check_header(&name, &bytes))?;
+    Ok(find_pages(chunk_index, &bytes))
+}
+
 /// Atomically replaces the file of chunk `chunk_index`. The caller syncs the directory.
-pub(super) fn write_chunk(
+pub(super) fn write_pages(
     data: &dyn FileSystem,
     chunk_index: usize,
-    records: &[ReceiptRecord],
+    pages: &Pages,
 ) -> StorageResult<()> {
-    let (mut ends, mut pages) = (Vec::new(), Vec::new());
-    for (records, page) in records.chunks(PAGE_LENGTH).zip(chunk_index * PAGE_COUNT..) {
-        let start = pages.len();
-        pack_block(records, &mut pages);
-        pages.extend_from_slice(&(page as u32).to_le_bytes());
-        append_checksum(&mut pages, start);
-        ends.push(U32::new(pages.len() as u32));
-    }
+    let (ends, pages) = encode_pages(chunk_index, pages);
     let temporary_name = format!("receipts-{chunk_index:06}{TEMPORARY_SUFFIX}");
     let file = data.create_file(&temporary_name)?;
     (file.append_parts(&[&FORMAT.encode_header(), ends.as_bytes(), &pages]))
@@ -88,9 +150,8 @@ fn read_pages(data: &dyn FileSystem, pages: Range<usize>) -> StorageResult<Vec<R
     let mut records = vec![ReceiptRecord::new_zeroed(); pages.len() * PAGE_LENGTH];
     for (records, page) in records.chunks_mut(PAGE_LENGTH).zip(pages) {
         let [from, to] = [0, 1].map(|next| get_start(page % PAGE_COUNT + next).wrapping_sub(start));
-        (bytes.get(from..to).and_then(strip_checksum))
-            .and_then(|block| block.strip_suffix(&(page as u32).to_le_bytes()))
-            .and_then(|mut block| unpack_block(&mut block, records))
+        (bytes.get(from..to))
+            .and_then(|bytes| decode_page(bytes, page, records))
             .ok_or_else(|| build_error("a page is damaged"))?;
     }
     Ok(records)

@@ -61,7 +61,7 @@ pub(crate) fn place_chunk(
         "a chunk",
         expected_root.is_none_or(|expected| expected == root),
     )?;
-    files::write_chunk(data, chunk_index, &records)?;
+    files::write_pages(data, chunk_index, &files::split_pages(&records))?;
     Ok(LoadedChunk::Pruned(chunk, records))
 }
 

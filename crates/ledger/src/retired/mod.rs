@@ -11,9 +11,11 @@ mod files;
 mod loading;
 mod pruning;
 mod reading;
+mod repair;
 mod summary;
 
 pub(crate) use files::{RetiredFiles, restore_chunk};
 pub(crate) use loading::{LoadedChunk, Receipts, load_receipts, place_chunk};
 pub(crate) use pruning::{Pruner, is_pruning_likely};
+pub use repair::PageSource;
 pub(crate) use summary::{ChunkSummary, SITE_PAGE_LENGTH, Summaries};

@@ -95,7 +95,7 @@ impl Pruner {
                     .get_or_insert_with(|| sweep_splits(shared, view)),
             );
         }
-        files::write_chunk(data, chunk_index, &records)?;
+        files::write_pages(data, chunk_index, &files::split_pages(&records))?;
         data.sync_directory()?;
         let mut tables = shared.tables.write();
         tables.receipts.prune_chunk(chunk_index, chunk);

@@ -1,17 +1,14 @@
-//! Reads of receipts that may be on disk, and the repair of their files.
+//! Reads of receipts that may be on disk.
 
 use std::ops::Range;
 
-use vidalia_merkle::{CHUNK_LENGTH, Subtree, compute_root, hash_records};
+use vidalia_merkle::{CHUNK_LENGTH, Subtree};
 use vidalia_storage::ignore_corruption;
 use vidalia_types::Hash;
 
 use super::files;
 use crate::{
-    ChunkId, LedgerError, LedgerReader, LedgerResult, read_manifests,
-    records::ReceiptRecord,
-    shared_state::SharedState,
-    snapshot::{Section, decode_receipts},
+    LedgerError, LedgerReader, LedgerResult, records::ReceiptRecord, shared_state::SharedState,
 };
 
 impl SharedState {
@@ -60,83 +57,11 @@ impl SharedState {
         subtree.add_pruned_page(&self.read_receipts(page)?);
         (subtree.prove_record()).ok_or_else(|| self.report_damaged_file(index as usize))
     }
-
-    /// Reports the file of chunk `chunk_index`, if that is pruned, unless it matches the tree.
-    pub(crate) fn scrub_file(&self, chunk_index: usize) -> LedgerResult<()> {
-        let start = chunk_index * CHUNK_LENGTH;
-        let chunk = self
-            .tables
-            .read()
-            .receipts
-            .find_sparse_chunk(start)
-            .cloned();
-        if let Some(chunk) = chunk {
-            let records = ignore_corruption(files::restore_chunk(
-                &*self.context.data,
-                chunk_index,
-                &chunk,
-            ))?;
-            let root = records.map(|records| compute_root(hash_records(start, &records)));
-            if root != Some(chunk.compute_root(chunk_index)) {
-                self.report_damaged_file(start);
-            }
-        }
-        Ok(())
-    }
 }
 
 impl LedgerReader {
     /// Returns the number of receipts that are on disk and not in memory.
     pub fn count_pruned_receipts(&self) -> u64 {
         self.shared.tables.read().receipts.count_pruned_records() as u64
-    }
-
-    /// Returns the number of files of retired receipts that await `repair_retired_file`.
-    pub fn count_damaged_files(&self) -> usize {
-        self.shared.retired.damaged.lock().len()
-    }
-
-    /// Returns up to `limit` chunks of the newest snapshot with which to call `repair_retired_file`.
-    pub fn list_repair_chunks(&self, limit: usize) -> LedgerResult<Vec<ChunkId>> {
-        let manifests = read_manifests(&self.shared.context)?;
-        let chunks = (manifests.first()).map(|manifest| manifest.list_section(Section::Receipts));
-        let (chunks, damaged) = (
-            chunks.unwrap_or_default(),
-            self.shared.retired.damaged.lock(),
-        );
-        let ids = damaged.iter().filter_map(|index| chunks.get(*index));
-        Ok(ids.take(limit).copied().collect())
-    }
-
-    /// Replaces the file of a pruned chunk with `bytes`, which passed `verify_chunk` for `id`.
-    /// Returns false and changes nothing if they precede the pruning.
-    pub fn repair_retired_file(&self, id: &ChunkId, bytes: &[u8]) -> LedgerResult<bool> {
-        let (data, chunk_index, range) = (
-            &*self.shared.context.data,
-            id.index as usize,
-            id.get_range(),
-        );
-        let _lock = self.shared.retired.write_lock.lock();
-        let chunk = (self
-            .shared
-            .tables
-            .read()
-            .receipts
-            .find_sparse_chunk(range.start))
-        .cloned();
-        let records = decode_receipts(id, bytes).filter(|records| records.len() == CHUNK_LENGTH);
-        let Some((chunk, mut records)) = chunk.zip(records) else {
-            return Ok(false);
-        };
-        for (index, record) in chunk.iterate_records(range.clone()) {
-            records[index - range.start] = *record;
-        }
-        if compute_root(hash_records(range.start, &records)) != chunk.compute_root(chunk_index) {
-            return Ok(false);
-        }
-        files::write_chunk(data, chunk_index, &records)?;
-        data.sync_directory()?;
-        self.shared.retired.damaged.lock().remove(&chunk_index);
-        Ok(true)
     }
 }

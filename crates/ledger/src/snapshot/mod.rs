@@ -19,7 +19,6 @@ mod source;
 mod writer;
 
 pub use assembler::SnapshotAssembler;
-pub(crate) use chunk::decode_receipts;
 pub use chunk::{ChunkId, Section, decode_governance, verify_chunk};
 pub use directory::{SNAPSHOT_SUFFIX, discard_snapshots};
 pub use manifest::Manifest;

@@ -220,13 +220,18 @@ fn write_file(disk: &Disk, bytes: &[u8]) {
     disk.data.rename_file("copy", FILE_NAME).unwrap();
 }
 
-/// Repairs the files that `harness` has found damaged from the disk of a `peer`.
+/// Returns the pages of the first chunk that an operator with a copy of `disk` serves.
+fn read_pages(disk: &Disk) -> Vec<u8> {
+    let peer = Harness::load(disk.copy_files(), 0, 0);
+    let pages = peer.reader.get_page_source().read_pages(0);
+    pages.unwrap().unwrap()
+}
+
+/// Repairs the file that `harness` has found damaged from the disk of a `peer`.
 fn repair_files(harness: &Harness, peer: &Disk) {
-    let chunks = ChunkSource::open(&peer.get_context()).unwrap();
-    for id in harness.reader.list_repair_chunks(10).unwrap() {
-        let bytes = chunks.read_chunk(&id).unwrap().unwrap();
-        assert!(harness.reader.repair_retired_file(&id, &bytes).unwrap());
-    }
+    assert_eq!(harness.reader.list_damaged_chunks(0, 10), [0]);
+    let pages = read_pages(peer);
+    assert!(harness.reader.repair_retired_file(0, &pages).unwrap());
     assert_eq!(harness.reader.count_damaged_files(), 0);
 }
 
@@ -256,7 +261,7 @@ fn execute_without_the_file_and_report_it_at_the_start() {
 #[test]
 fn refuse_and_repair_a_stale_torn_or_corrupt_page() {
     let mut harness = create_pruned_operator();
-    let (stale, stale_disk) = (read_file(&harness.disk), harness.disk.copy_files());
+    let (stale, stale_pages) = (read_file(&harness.disk), read_pages(&harness.disk));
     cancel_old_receipts(&mut harness);
     let checkpoint = harness.write_snapshot();
     let (intact, peer) = (read_file(&harness.disk), harness.disk.copy_files());
@@ -283,19 +288,39 @@ fn refuse_and_repair_a_stale_torn_or_corrupt_page() {
                 "{error:?}"
             );
         }
-        let old_id = read_manifests(&stale_disk.get_context()).unwrap()[0]
-            .list_section(Section::Receipts)[0];
-        let old_chunk = ChunkSource::open(&stale_disk.get_context())
-            .unwrap()
-            .read_chunk(&old_id);
-        assert!(
-            !reader
-                .repair_retired_file(&old_id, &old_chunk.unwrap().unwrap())
-                .unwrap()
+        // Only damage to the header or the offsets leaves all pages in the file.
+        let has_pages = bytes.get(1_040..) == intact.get(1_040..);
+        assert_eq!(
+            reader.repair_retired_file(0, &stale_pages).unwrap(),
+            has_pages
         );
+        if has_pages {
+            assert_eq!(read_file(&harness.disk), intact);
+            continue;
+        }
         repair_files(&harness, &peer);
         assert_eq!(harness.prove_receipt(&checkpoint, 100), expected);
     }
+}
+
+#[test]
+fn keep_each_repaired_page_across_a_power_loss() {
+    let mut harness = create_pruned_operator();
+    let intact = read_file(&harness.disk);
+    let [first, second] = [0..intact.len() / 3, intact.len() / 2..intact.len()].map(|damaged| {
+        let (disk, mut bytes) = (harness.disk.copy_files(), intact.clone());
+        bytes[damaged].fill(0);
+        write_file(&disk, &bytes);
+        read_pages(&disk)
+    });
+    harness.disk.data.remove_file(FILE_NAME).unwrap();
+    assert!(!harness.reader.repair_retired_file(0, &first).unwrap());
+    harness.disk.data.lose_power(0);
+    harness = Harness::load(harness.disk.copy_files(), 0, 0);
+    assert!(harness.reader.get_receipt(ReceiptId(1)).is_err());
+    assert!(harness.reader.get_receipt(ReceiptId(32_001)).is_ok());
+    assert!(harness.reader.repair_retired_file(0, &second).unwrap());
+    assert_eq!(read_file(&harness.disk), intact);
 }
 
 #[test]

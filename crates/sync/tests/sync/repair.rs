@@ -84,6 +84,58 @@ fn repair_corrupt_and_missing_files_of_retired_receipts() {
     assert!(!client.is_rebuild_required());
 }
 
+/// Each page is intact at one honest peer only, and the first sector of every other file is zeros.
+#[test]
+fn repair_a_file_of_retired_receipts_that_is_damaged_at_every_operator() {
+    const NAME: &str = "retired/receipts-000000";
+    let source = Source::create_with_retired_receipts();
+    let read_file =
+        |disk: &Disk| (disk.files.open_file(NAME).unwrap().unwrap().read_all()).unwrap();
+    let intact = read_file(&source.disk);
+    let copy_disk = |kept: std::ops::Range<usize>| {
+        let (disk, mut bytes) = (source.disk.copy_files(), vec![0; intact.len()]);
+        let kept = kept.start..kept.end.min(intact.len());
+        bytes[kept.clone()].copy_from_slice(&intact[kept]);
+        disk.files
+            .create_file("copy")
+            .unwrap()
+            .append(&bytes)
+            .unwrap();
+        disk.files.rename_file("copy", NAME).unwrap();
+        disk
+    };
+    let part_bytes = intact.len() / 7;
+    let get_part = |index: usize| index * part_bytes..(index + 1) * part_bytes + 2_000;
+    let disk = copy_disk(get_part(6));
+    let (ledger, mut client) = start_client(&disk, disk.open_log().get_reader());
+    let mut network = Network::new(&source, &[FlipBits, Deny, Stall], 0);
+    let peers = [0, 0, 0, 0, 1, 2, 3, 4, 5].map(|index| Source::load(copy_disk(get_part(index))));
+    for ((server, _), peer) in network.servers.values_mut().zip(&peers) {
+        *server = create_server(peer, u64::MAX);
+    }
+    assert!(ledger.get_reader().get_receipt(ReceiptId(1)).is_err());
+    network.run_until(&mut client, |_, _| {
+        ledger.get_reader().count_damaged_files() == 0
+    });
+    assert_eq!(read_file(&disk), intact);
+    assert!((peers[4..].iter()).all(|peer| peer.ledger.get_reader().count_damaged_files() == 1));
+}
+
+#[test]
+fn start_the_repair_of_a_chunk_that_a_rebuild_requests() {
+    let source = Source::create_with_retired_receipts();
+    assert!(source.disk.files.flip_bit("retired/receipts-000000", 9_000));
+    let (mut network, disk) = (
+        Network::new(&source, &[], 0),
+        Disk::new(source.disk.context.genesis.clone(), Default::default()),
+    );
+    let mut client = network.start_client(&disk, None, 0);
+    network.run_until(&mut client, |_, _| {
+        source.ledger.get_reader().list_damaged_chunks(0, 2) == [0]
+    });
+    assert!(!network.is_finished);
+}
+
 #[test]
 fn require_rebuild_for_corrupt_tail() {
     let source = Source::create_with_snapshot();

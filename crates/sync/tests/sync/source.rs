@@ -23,7 +23,7 @@ pub struct Disk {
 }
 
 impl Disk {
-    fn new(genesis: Arc<Genesis>, files: MemoryFileSystem) -> Self {
+    pub fn new(genesis: Arc<Genesis>, files: MemoryFileSystem) -> Self {
         let (data, bulk) = (Arc::new(files.clone()), Arc::new(files.clone()));
         let context = LedgerContext {
             genesis,
@@ -109,7 +109,7 @@ impl Source {
         Self::load(GENESIS_DISK.copy_files())
     }
 
-    fn load(disk: Disk) -> Self {
+    pub fn load(disk: Disk) -> Self {
         Self {
             ledger: Ledger::load(&disk.context).unwrap().unwrap(),
             log: disk.open_log(),

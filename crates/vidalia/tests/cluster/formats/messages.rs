@@ -214,7 +214,7 @@ fn encode_signing_messages() -> Samples {
     encode_values("signing", &messages)
 }
 
-fn list_sync_items(height: Height, end: Height) -> [Item; 15] {
+fn list_sync_items(height: Height, end: Height) -> [Item; 16] {
     [
         Item::Manifest(ROOT),
         Item::Terms { start: 27, end: 28 },
@@ -242,6 +242,7 @@ fn list_sync_items(height: Height, end: Height) -> [Item; 15] {
             root: ROOT,
             page_index: 31,
         },
+        Item::RetiredPages(32),
     ]
 }
 
