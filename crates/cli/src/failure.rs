@@ -144,6 +144,7 @@ fn classify_workflow_error(error: &WorkflowError) -> ExitStatus {
         | NotDelegate { .. }
         | InheritedLocks(_)
         | RefusedDeal(_)
+        | NoRegistrar
         | NotWarehouse(_)
         | CancelledNumber(_)
         | RefusedEntry(_) => ExitStatus::Rejected,

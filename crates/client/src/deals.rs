@@ -79,6 +79,9 @@ impl Client {
         let path = match key {
             SystemKey::Authority(id) => format!("/v1/accounts/{id}/authority"),
             SystemKey::Deal(id) => format!("/v1/deals/{id}/proof"),
+            SystemKey::Registrar {} => "/v1/registrar".to_owned(),
+            SystemKey::Rekey(id) => format!("/v1/accounts/{id}/rekey"),
+            SystemKey::Hold(id) => format!("/v1/receipts/{id}/hold"),
         };
         let build_read = |selector: PeriodSelector| Read::from_path(&selector.build_path(&path));
         self.run_proved_read(target, build_read, |selector, body| {

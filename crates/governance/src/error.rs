@@ -68,6 +68,8 @@ pub enum GovernanceError {
         actual: ProtocolVersion,
     },
     #[error(transparent)]
+    Appointment(#[from] vidalia_types::AppointmentError),
+    #[error(transparent)]
     Parameter(#[from] ParameterError),
     #[error(transparent)]
     Identity(#[from] IdentityError),

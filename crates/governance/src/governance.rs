@@ -7,9 +7,9 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_types::{
-    Block, BlsPublicKey, Committee, EncryptionKey, Epoch, Exclusions, Genesis, Hash, Height,
-    LeaderSchedule, OperatorId, OperatorIdentity, Outcome, PublicKey, PublicSharing, RegistryId,
-    Rules, SiteDefinition, SiteId, SiteLimits, decode,
+    Appointment, Block, BlsPublicKey, Committee, EncryptionKey, Epoch, Exclusions, Genesis, Hash,
+    Height, LeaderSchedule, OperatorId, OperatorIdentity, Outcome, PublicKey, PublicSharing,
+    RegistryId, Rules, SiteDefinition, SiteId, SiteLimits, decode,
 };
 
 use crate::{
@@ -21,7 +21,7 @@ use crate::{
 /// Least time between two operations of one operator whose checks are expensive.
 pub const EXPENSIVE_OPERATION_INTERVAL_MS: u64 = 1_000;
 
-/// The sites of the ledger. Each method applies all or nothing.
+/// The sites and the registrar of the ledger. Each method applies all or nothing.
 pub trait SiteTable {
     fn add_site(&mut self, site: &SiteDefinition) -> Result<(), Outcome>;
     fn set_site_limits(&mut self, site: SiteId, limits: SiteLimits) -> Result<(), Outcome>;
@@ -31,6 +31,7 @@ pub trait SiteTable {
         key: PublicKey,
         recovery_key: Option<PublicKey>,
     ) -> Result<(), Outcome>;
+    fn set_registrar(&mut self, appointment: Option<&Appointment>) -> Result<(), Outcome>;
 }
 
 /// What the ledger records about a current or incoming operator, besides its identity.

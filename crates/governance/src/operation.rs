@@ -6,9 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use vidalia_crypto::{SigningKey, verify_signature};
 use vidalia_types::{
-    ByteString, Checkpoint, EncryptionKey, Epoch, Hash, Operation, OperatorId, OperatorIdentity,
-    ParameterOverride, ProtocolVersion, PublicKey, PublicSharing, RegistryId, RequestBody,
-    Signature, Signer, SiteDefinition, SiteId, SiteLimits, encode, hash_leaf,
+    Appointment, ByteString, Checkpoint, EncryptionKey, Epoch, Hash, Operation, OperatorId,
+    OperatorIdentity, ParameterOverride, ProtocolVersion, PublicKey, PublicSharing, RegistryId,
+    RequestBody, Signature, Signer, SiteDefinition, SiteId, SiteLimits, encode, hash_leaf,
     limits::FORMAT_VERSION,
 };
 
@@ -64,6 +64,8 @@ pub enum Change {
         key: PublicKey,
         recovery_key: Option<PublicKey>,
     },
+    /// Appoints the registrar, or dismisses it and ends its holds. Either cancels its pending acts.
+    Registrar(Option<Appointment>),
 }
 
 impl Change {
@@ -78,7 +80,7 @@ impl Change {
     /// could withhold theirs, and later use them to revert `applied`.
     pub(crate) fn is_superseded_by(&self, applied: &Self) -> bool {
         match (self, applied) {
-            (_, Self::Membership { .. }) => true,
+            (_, Self::Membership { .. }) | (Self::Registrar(_), Self::Registrar(_)) => true,
             (Self::Address { operator: left, .. }, Self::Address { operator, .. }) => {
                 left == operator
             }
@@ -96,7 +98,8 @@ impl Change {
                 recovery_key: Some(_),
                 ..
             })
-            | Self::SiteKeys { .. } => ProtocolVersion::V4,
+            | Self::SiteKeys { .. }
+            | Self::Registrar(_) => ProtocolVersion::V4,
             Self::Membership { .. }
             | Self::Address { .. }
             | Self::AddSite(_)

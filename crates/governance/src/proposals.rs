@@ -152,7 +152,11 @@ impl Governance {
                 Ok(check_addresses(peer_address, api_url)?)
             }
             Change::AddSite(site) => Ok(check_text("site name", &site.name)?),
-            Change::SiteLimits { .. } | Change::SiteKeys { .. } | Change::Refresh => Ok(()),
+            Change::SiteLimits { .. }
+            | Change::SiteKeys { .. }
+            | Change::Refresh
+            | Change::Registrar(None) => Ok(()),
+            Change::Registrar(Some(appointment)) => Ok(appointment.check_form()?),
             Change::ProtocolVersion(version) => self.check_next_version(*version),
             Change::Parameter(change) => self.check_parameter(change).map(drop),
         }
@@ -320,6 +324,7 @@ impl Governance {
                 key,
                 recovery_key,
             } => sites.set_site_keys(*site, *key, *recovery_key)?,
+            Change::Registrar(appointment) => sites.set_registrar(appointment.as_ref())?,
             Change::Refresh => state.is_refresh_approved = true,
             Change::ProtocolVersion(version) => self.schedule_version(*version),
             Change::Parameter(change) => self

@@ -184,6 +184,11 @@ impl SiteTable for Vec<SiteDefinition> {
         (site.warehouse_key, site.recovery_key) = (key, recovery_key);
         Ok(())
     }
+
+    /// A list of sites has no account to appoint.
+    fn set_registrar(&mut self, _: Option<&vidalia_types::Appointment>) -> Result<(), Outcome> {
+        Err(Outcome::UnknownAccount)
+    }
 }
 
 /// A governance state and the block that it is executing.

@@ -69,7 +69,7 @@ impl ExecutedBlock {
             {
                 let record = &self.execution.digest.record;
                 changes.extend(iterate_changes(
-                    &body,
+                    (raw.get_public_key(), &body),
                     record,
                     detail.first_receipt,
                     detail.first_account,

@@ -28,11 +28,8 @@ impl Tables {
     }
 
     /// Ends a request that has set both keys of account `id`. It deletes the delegates. Deals must
-    /// survive, so the leaf shows `INHERITED_LOCKS_KEY` while `has_inherited_deals` holds.
+    /// survive, so the leaf shows `INHERITED_LOCKS_KEY` while `has_foreign_claims` holds.
     pub(crate) fn finish_key_change(&mut self, id: AccountId) {
-        let Some(account) = self.get_account(id) else {
-            return;
-        };
         let table = &mut self.extensions.table;
         for deal in Vec::from_iter(table.iterate_deals(id, DealRole::Lock)) {
             let Some(mut record) = table.take_deal(deal) else {
@@ -43,22 +40,34 @@ impl Tables {
             }
             table.store_deal(record);
         }
-        let (has_locks, recovery_key) = (self.has_inherited_deals(id), account.recovery_key);
-        self.extensions.table.edit_authority(id, |authority| {
+        table.edit_authority(id, |authority| {
             authority.delegates.clear();
-            authority.inherited_locks = has_locks.then_some(InheritedLocks { recovery_key });
+            authority.inherited_locks = None;
         });
-        if has_locks {
-            self.set_keys(id, account.key, Some(INHERITED_LOCKS_KEY));
+        if self.has_foreign_claims(id) {
+            self.hide_recovery_key(id);
         }
     }
 
-    /// Shows the recovery key of account `id` again unless `has_inherited_deals` still holds.
+    /// Moves the recovery key of account `id` to its record, and shows `INHERITED_LOCKS_KEY`.
+    pub(crate) fn hide_recovery_key(&mut self, id: AccountId) {
+        if let Some(Account {
+            key, recovery_key, ..
+        }) = self.get_signer_account(id)
+        {
+            let hidden = Some(InheritedLocks { recovery_key });
+            (self.extensions.table)
+                .edit_authority(id, |authority| authority.inherited_locks = hidden);
+            self.set_keys(id, key, Some(INHERITED_LOCKS_KEY));
+        }
+    }
+
+    /// Shows the recovery key of account `id` again unless `has_foreign_claims` still holds.
     pub(crate) fn restore_recovery_key(&mut self, id: AccountId) {
         let authority = self.extensions.table.find_authority(id);
         if authority.is_some_and(|authority| authority.inherited_locks.is_some())
             && let Some(account) = self.get_signer_account(id)
-            && !self.has_inherited_deals(id)
+            && !self.has_foreign_claims(id)
         {
             (self.extensions.table)
                 .edit_authority(id, |authority| authority.inherited_locks = None);
@@ -66,10 +75,12 @@ impl Tables {
         }
     }
 
-    /// Returns whether account `id` has an inherited lock, or over `MAX_INHERITED_CLOSURES` closed deals.
-    fn has_inherited_deals(&self, id: AccountId) -> bool {
+    /// Returns whether account `id` has an inherited lock, a pending change of keys by the registrar,
+    /// or over `MAX_INHERITED_CLOSURES` closed deals.
+    fn has_foreign_claims(&self, id: AccountId) -> bool {
         let iterate_deals = |role| self.extensions.table.iterate_deals(id, role);
         iterate_deals(DealRole::InheritedLock).next().is_some()
+            || self.extensions.table.find_rekey(id).is_some()
             || (iterate_deals(DealRole::Closure).nth(MAX_INHERITED_CLOSURES)).is_some()
     }
 }

@@ -63,7 +63,7 @@ pub(crate) struct CountsView {
 #[inline]
 fn visit_counts(record: &ReceiptRecord, mut visit: impl FnMut(AccountId, usize)) {
     let receipt = record.to_receipt(ReceiptId(0));
-    if receipt.status == ReceiptStatus::Active {
+    if receipt.status == ReceiptStatus::Active && receipt.holder != vidalia_types::LEDGER_ACCOUNT {
         visit(receipt.holder, HELD);
         if let Some(pledgee) = receipt
             .pledgee

@@ -8,8 +8,12 @@ use vidalia_types::{
 };
 
 use crate::{
-    delegates::Consenting, error::require, extensions::Rejection, operation_lists::ListContext,
-    system_table::DealRole, tables::Tables,
+    delegates::Consenting,
+    error::require,
+    extensions::{FirstIds, Rejection},
+    operation_lists::ListContext,
+    system_table::DealRole,
+    tables::Tables,
 };
 
 /// The limit of an account's closed deals for each record that a delegate can cause. The rest of
@@ -46,11 +50,18 @@ fn find_first_step(deal: &Deal, account: AccountId) -> Option<usize> {
 impl Tables {
     pub(crate) fn submit_deal(&mut self, signed: &SignedDeal) -> Result<(), Rejection> {
         let open = self.open_deal(signed)?;
-        self.apply_legs(&open, true)?;
+        let max_closures = if open.deal.legs[0].has_acts() {
+            self.apply_acts(&open.legs[0])?;
+            // One officer's withdrawals cannot use up what the registrar needs.
+            MAX_ACCOUNT_DEALS
+        } else {
+            self.apply_legs(&open, true)?;
+            MAX_DELEGATED_CLOSURES
+        };
         if !self.is_outdated(open.deal) {
             let account = open.deal.legs[0].account;
             let state = DealState::Committed(account);
-            self.close_deal((open.id, open.deal), account, state, MAX_DELEGATED_CLOSURES)?;
+            self.close_deal((open.id, open.deal), account, state, max_closures)?;
         }
         (self.extensions).push_derived_result(LEDGER_ACCOUNT, Cause::Commit(open.id), Vec::new());
         Ok(())
@@ -238,15 +249,17 @@ impl Tables {
         };
         let signatures = prepared.signatures.iter().filter(has_leg_id);
         let keys = Vec::from_iter(signatures.map(|entry| entry.key));
-        if keys.contains(&account.key) {
-            return Ok(account.key);
-        }
-        (self.authorize_delegates(account.id, &keys, &leg.operations)).map_err(
-            |(index, outcome)| match outcome {
-                Outcome::WrongKey | Outcome::QuotaExceeded => (prepared.step_index, outcome),
-                _ => (prepared.step_index + 1 + index, outcome),
-            },
-        )
+        let result = if leg.has_acts() {
+            self.authorize_acts(account.id, &keys, &leg.operations)
+        } else if keys.contains(&account.key) {
+            Ok(account.key)
+        } else {
+            self.authorize_delegates(account.id, &keys, 1, &leg.operations)
+        };
+        result.map_err(|(index, outcome)| match outcome {
+            Outcome::WrongKey | Outcome::QuotaExceeded => (prepared.step_index, outcome),
+            _ => (prepared.step_index + 1 + index, outcome),
+        })
     }
 
     fn authorize_account(
@@ -256,6 +269,14 @@ impl Tables {
     ) -> Result<Vec<PublicKey>, Rejection> {
         let legs = (open.legs.iter()).filter(|prepared| prepared.leg.account == account);
         legs.map(|prepared| self.authorize_leg(prepared)).collect()
+    }
+
+    fn apply_acts(&mut self, prepared: &PreparedLeg) -> Result<(), Rejection> {
+        let key = self.authorize_leg(prepared)?;
+        (self.extensions).push_inner_result(key, prepared.body.clone(), FirstIds::default());
+        let acts = (prepared.leg.operations.iter()).filter_map(Operation::decode_act);
+        (acts.zip(prepared.step_index + 1..))
+            .try_for_each(|(act, index)| self.apply_act(act).map_err(|outcome| (index, outcome)))
     }
 
     /// Makes the missing locks, ends all of them, and applies each leg.

@@ -27,12 +27,13 @@ impl Tables {
         (!state.is_expired(self.extensions.timestamp_ms)).then_some(state)
     }
 
-    /// Checks that enough of `keys`, which are distinct, are delegates of `account` that may sign
-    /// `operations`, and charges all of those. Returns the first whose approvals they make up.
+    /// Checks that at least `min_approvals` of the distinct `keys` are delegates of `account` that may
+    /// sign `operations`, and charges all of those. Returns the first whose approvals they make up.
     pub(crate) fn authorize_delegates(
         &mut self,
         account: AccountId,
         keys: &[PublicKey],
+        min_approvals: u8,
         operations: &[Operation],
     ) -> Result<PublicKey, Rejection> {
         let (mut charged, mut first_rejection) = (Vec::new(), None);
@@ -46,7 +47,7 @@ impl Tables {
             }
         }
         let key = (charged.iter().map(|state| &state.delegate))
-            .find(|delegate| usize::from(delegate.approvals) <= charged.len())
+            .find(|delegate| usize::from(delegate.approvals.max(min_approvals)) <= charged.len())
             .ok_or(first_rejection.unwrap_or((0, Outcome::WrongKey)))?
             .key;
         self.extensions.table.edit_authority(account, |authority| {
@@ -72,8 +73,9 @@ impl Tables {
         let is_limited = state.delegate.max_daily_grams.is_some();
         for (index, operation) in operations.iter().enumerate().filter(|_| is_limited) {
             let definition = operation.get_definition();
-            if let Some(target) = definition.target {
-                let receipt = self.get_active_receipt(target.id);
+            let ordered = || operation.decode_act()?.action.get_receipt();
+            if let Some(id) = definition.target.map(|target| target.id).or_else(ordered) {
+                let receipt = self.get_active_receipt(id);
                 let receipt = receipt.map_err(|outcome| (index, outcome))?;
                 masses.push(Mass::from_quantity(receipt.quantity, receipt.unit));
             }

@@ -30,6 +30,7 @@ mod quota_sums;
 mod quotas;
 mod reader;
 mod records;
+mod registrar;
 mod requests;
 mod retired;
 mod seen_ids;

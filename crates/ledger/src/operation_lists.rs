@@ -110,6 +110,7 @@ impl Tables {
             | Extension::LockDeal(..)
             | Extension::WithdrawDeal(_)
             | Extension::Leg(_)
+            | Extension::Act(_)
             | Extension::Derived(..) => return Err(Outcome::InvalidOperation),
         }
         Ok(None)

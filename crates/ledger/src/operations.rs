@@ -18,7 +18,7 @@ use crate::{
 
 /// From protocol version 2, the last receipt version that an operation with a recipient consumes. The later
 /// ones suffice to end a pledge and then to split or cancel the receipt, so no version wraps.
-const MAX_TRADED_VERSION: u32 = u32::MAX - 3;
+pub(crate) const MAX_TRADED_VERSION: u32 = u32::MAX - 3;
 
 impl Tables {
     /// Applies `operation` of a request by `signer`, as it was before the request, under `key`.
@@ -39,9 +39,7 @@ impl Tables {
             | Operation::Enforce { .. } => _ = self.change_receipt::<false>(id, operation)?,
             Operation::Cancel { .. } => {
                 let receipt = self.change_receipt::<false>(id, operation)?;
-                subtract_outstanding(self.sites.edit_site(receipt.site)?, &receipt)?;
-                (self.active.edit_counts(receipt.site))
-                    .retire_receipt(self.splits.is_part(&receipt));
+                self.remove_outstanding(&receipt)?;
             }
             Operation::Split { quantities, .. } => {
                 let receipt = self.change_receipt::<false>(id, operation)?;
@@ -70,10 +68,17 @@ impl Tables {
         Ok(())
     }
 
-    /// Applies the `ReceiptRule` of `operation`, and returns the changed receipt. Only the operation
-    /// of a lock can name a recipient that is no account.
+    /// Removes a cancelled `receipt` from the totals and the counts of its site.
+    pub(crate) fn remove_outstanding(&mut self, receipt: &Receipt) -> Result<(), Outcome> {
+        subtract_outstanding(self.sites.edit_site(receipt.site)?, receipt)?;
+        (self.active.edit_counts(receipt.site)).retire_receipt(self.splits.is_part(receipt));
+        Ok(())
+    }
+
+    /// Applies the `ReceiptRule` of `operation`, and returns the changed receipt. Only a derived
+    /// operation can name a recipient that is no account, or cancel without the warehouse.
     #[inline(always)]
-    pub(crate) fn change_receipt<const IS_LOCK: bool>(
+    pub(crate) fn change_receipt<const IS_DERIVED: bool>(
         &mut self,
         signer: AccountId,
         operation: &Operation,
@@ -81,14 +86,18 @@ impl Tables {
         let definition = operation.get_definition();
         let (target, rule) = (definition.target.zip(definition.get_receipt_rule()))
             .ok_or(Outcome::InvalidOperation)?;
-        let receipt = self.authorize_receipt(&target, signer, rule.role)?;
+        let role = match rule.role {
+            SignerRole::HoldingWarehouse if IS_DERIVED => SignerRole::Holder,
+            role => role,
+        };
+        let receipt = self.authorize_receipt(&target, signer, role)?;
         if let Some(recipient) = definition.recipient {
             require(
                 receipt.version <= MAX_TRADED_VERSION
                     || !self.rules.has_version(ProtocolVersion::V2),
                 Outcome::QuotaExceeded,
             )?;
-            if !IS_LOCK {
+            if !IS_DERIVED {
                 self.check_account(recipient)?;
             }
         }
@@ -122,7 +131,7 @@ impl Tables {
     }
 
     #[inline]
-    fn check_account(&self, id: AccountId) -> Result<AccountId, Outcome> {
+    pub(crate) fn check_account(&self, id: AccountId) -> Result<AccountId, Outcome> {
         require(id < self.get_next_account_id(), Outcome::UnknownAccount).map(|()| id)
     }
 

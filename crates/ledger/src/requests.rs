@@ -4,7 +4,7 @@
 use vidalia_governance::Governance;
 use vidalia_types::{
     Account, AccountId, Block, Extension, LEDGER_ACCOUNT, Operation, Outcome, ProtocolVersion,
-    PublicKey, ReceiptStatus, RequestId, limits::MAX_OPERATIONS,
+    PublicKey, ReceiptStatus, RegistrarAction, RequestId, limits::MAX_OPERATIONS,
 };
 
 use crate::{
@@ -17,15 +17,17 @@ fn is_rotation(operation: &Operation) -> bool {
 }
 
 impl Tables {
-    /// Adopts the rules of `block`, and ends the deals whose deadlines it has reached.
+    /// Adopts the rules of `block`, and ends the deals and executes the acts that are due.
     pub(crate) fn begin_block(&mut self, block: &Block, governance: &Governance, has_counts: bool) {
         self.rules = *governance.get_rules();
         let is_active = has_counts && self.rules.has_version(ProtocolVersion::V4);
         (self.extensions).begin_block(is_active, block, governance.get_exclusions());
         if block.find_exclusion().is_some() {
             self.expire_all_locks();
+            self.cancel_pending_acts();
         }
         self.end_expired_deals();
+        self.execute_due_acts();
     }
 
     /// Returns the outcome of `operations` if they only reassign one receipt under the key of `signer`,
@@ -126,7 +128,7 @@ impl Tables {
         let signer = self.get_signer_account(id).ok_or((0, Outcome::WrongKey))?;
         let is_own_key = signer.key == *key || signer.recovery_key == Some(*key);
         if !is_own_key {
-            self.authorize_delegates(id, &[*key], operations)?;
+            self.authorize_delegates(id, &[*key], 1, operations)?;
         }
         let context = ListContext {
             signer: &signer,
@@ -170,7 +172,14 @@ impl Tables {
             Some(Extension::AddDelegate(_)) => counts.total += 1,
             Some(Extension::SubmitDeal(signed)) => {
                 let operations = signed.deal.legs.iter().flat_map(|leg| &leg.operations);
-                operations.for_each(|operation| counts.add_operation(operation));
+                for operation in operations {
+                    counts.add_operation(operation);
+                    if let Some(RegistrarAction::Rekey { recovery_key, .. }) =
+                        operation.decode_act().map(|act| act.action)
+                    {
+                        counts.total += 1 + usize::from(recovery_key.is_some());
+                    }
+                }
             }
             _ => {}
         }

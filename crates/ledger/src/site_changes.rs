@@ -1,9 +1,9 @@
-//! The changes of sites that a quorum approves.
+//! The changes of sites and of the registrar that a quorum approves.
 
 use vidalia_governance::SiteTable;
 use vidalia_types::{
-    Cause, Operation, Outcome, ProtocolVersion, PublicKey, Site, SiteDefinition, SiteId,
-    SiteLimits,
+    Appointment, Cause, Operation, Outcome, ProtocolVersion, PublicKey, Site, SiteDefinition,
+    SiteId, SiteLimits,
     limits::{MAX_SITE_NAME_BYTES, MAX_SITES},
 };
 
@@ -97,5 +97,9 @@ impl SiteTable for Tables {
         let rotation = Operation::RotateKey { key, recovery_key };
         (self.extensions).push_derived_result(warehouse, cause, vec![rotation]);
         Ok(())
+    }
+
+    fn set_registrar(&mut self, appointment: Option<&Appointment>) -> Result<(), Outcome> {
+        self.replace_appointment(appointment)
     }
 }

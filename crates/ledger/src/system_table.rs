@@ -1,4 +1,4 @@
-//! The records of accounts and deals, their indexes and their tree.
+//! The records of accounts, deals and the registrar, their indexes and their tree.
 //!
 //! A request changes only the map. Each commit moves its changed keys into the tree in ascending
 //! order, so the position of a leaf does not depend on rejected requests.
@@ -12,8 +12,8 @@ use std::{
 use rpds::RedBlackTreeMapSync;
 use vidalia_merkle::PersistentTree;
 use vidalia_types::{
-    AccountId, Authority, DealId, DealRecord, DealState, Hash, ReceiptId, SystemKey, SystemLeaf,
-    SystemRecord, TreeHead, encode, hash_leaf,
+    AccountId, Appointment, Authority, DealId, DealRecord, DealState, Hash, Hold, ReceiptId, Rekey,
+    SystemKey, SystemLeaf, SystemRecord, TreeHead, encode, hash_leaf,
 };
 
 /// A `SystemLeaf` that shares its record. Both have the same encoding.
@@ -127,6 +127,12 @@ struct Indexes {
     account_deals: BTreeSet<(AccountId, DealRole, DealId)>,
     /// The `pledged_receipts` of all locks.
     locked_receipts: BTreeSet<ReceiptId>,
+    /// Those and the `held_receipts`, each with its deal.
+    receipt_deals: BTreeSet<(ReceiptId, DealId)>,
+    /// The pending acts of the registrar, by due time.
+    due_records: BTreeSet<(u64, SystemKey)>,
+    /// The number of holds and pending changes of keys.
+    order_record_count: usize,
 }
 
 impl Indexes {
@@ -139,6 +145,24 @@ impl Indexes {
                 bits[index] = bits[index] & !mask | if is_member { mask } else { 0 };
             }
             SystemRecord::Deal(record) => self.update_deal(record, is_member),
+            SystemRecord::Registrar(_) => {}
+            SystemRecord::Rekey(rekey) => {
+                self.update_order(record.get_key(), Some(rekey.due_ms), is_member);
+            }
+            SystemRecord::Hold(hold) => {
+                let due_ms = hold.disposal.map(|disposal| disposal.due_ms);
+                self.update_order(record.get_key(), due_ms, is_member);
+            }
+        }
+    }
+
+    fn update_order(&mut self, key: SystemKey, due_ms: Option<u64>, is_member: bool) {
+        match is_member {
+            true => self.order_record_count += 1,
+            false => self.order_record_count -= 1,
+        }
+        if let Some(due_ms) = due_ms {
+            set_membership(&mut self.due_records, (due_ms, key), is_member);
         }
     }
 
@@ -168,6 +192,9 @@ impl Indexes {
                     update_role(lock.account, role);
                     for id in &lock.pledged_receipts {
                         set_membership(&mut self.locked_receipts, *id, is_member);
+                    }
+                    for id in lock.pledged_receipts.iter().chain(&lock.held_receipts) {
+                        set_membership(&mut self.receipt_deals, (*id, record.id), is_member);
                     }
                 }
             }
@@ -228,6 +255,40 @@ impl SystemTable {
         self.records.get(&SystemKey::Deal(id))?.as_deal()
     }
 
+    pub(crate) fn find_appointment(&self) -> Option<&Appointment> {
+        self.records.get(&SystemKey::Registrar {})?.as_appointment()
+    }
+
+    pub(crate) fn find_rekey(&self, account: AccountId) -> Option<&Rekey> {
+        self.records.get(&SystemKey::Rekey(account))?.as_rekey()
+    }
+
+    pub(crate) fn find_hold(&self, id: ReceiptId) -> Option<&Hold> {
+        self.records.get(&SystemKey::Hold(id))?.as_hold()
+    }
+
+    /// Returns the pending changes of keys and the holds, in the order of their keys.
+    pub(crate) fn list_order_records(&self) -> Vec<SystemRecord> {
+        let records = self.records.range(SystemKey::Rekey(AccountId(0))..);
+        Vec::from_iter(records.map(|(_, record)| SystemRecord::clone(record)))
+    }
+
+    pub(crate) fn count_order_records(&self) -> usize {
+        self.indexes.order_record_count
+    }
+
+    /// Returns the pending act with the earliest time, if that is at most `now_ms`.
+    pub(crate) fn find_due_record(&self, now_ms: u64) -> Option<&SystemRecord> {
+        let (due_ms, key) = self.indexes.due_records.first()?;
+        Some(self.records.get(key).filter(|_| *due_ms <= now_ms)?)
+    }
+
+    /// Returns the deal for which the holder or the pledgee has locked receipt `id`.
+    pub(crate) fn find_locking_deal(&self, id: ReceiptId) -> Option<DealId> {
+        let range = (id, DealId([0; 32]))..=(id, DealId([u8::MAX; 32]));
+        Some(self.indexes.receipt_deals.range(range).next()?.1)
+    }
+
     pub(crate) fn list_locked_deals(&self) -> Vec<DealRecord> {
         let deals = self.records.values().filter_map(|record| record.as_deal());
         Vec::from_iter(deals.filter(|deal| !deal.get_locks().is_empty()).cloned())
@@ -272,7 +333,15 @@ impl SystemTable {
     }
 
     pub(crate) fn store_deal(&mut self, record: DealRecord) {
-        self.set_record(SystemKey::Deal(record.id), Some(SystemRecord::Deal(record)));
+        self.store_record(SystemRecord::Deal(record));
+    }
+
+    pub(crate) fn store_record(&mut self, record: SystemRecord) {
+        self.set_record(record.get_key(), Some(record));
+    }
+
+    pub(crate) fn remove_record(&mut self, key: SystemKey) {
+        self.set_record(key, None);
     }
 
     pub(crate) fn take_deal(&mut self, id: DealId) -> Option<DealRecord> {

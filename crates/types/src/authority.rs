@@ -11,8 +11,8 @@ use crate::{AccountId, Mass, PublicKey};
 pub const MAX_DELEGATES: usize = 32;
 /// A delegate's quantity limit applies to each UTC day.
 pub const DAY_MS: u64 = 24 * 3_600_000;
-/// The recovery key in the leaf of an account that has locks from before a change of its keys, so that
-/// no check of both keys passes. It has small order, so no account can set it.
+/// The recovery key in the leaf of an account that has locks from before a change of its keys, or
+/// whose keys the registrar is about to replace, so that no check of both keys passes. It has small order, so no account can set it.
 pub const INHERITED_LOCKS_KEY: PublicKey = {
     let mut identity_point = [0; 32];
     identity_point[0] = 1;
@@ -46,10 +46,12 @@ pub enum Permission {
     OpenAccount,
     /// A leg without any of the other operations: a payment's confirmation or a consent.
     Confirm,
+    /// An act of the registrar, if its appointment names the key.
+    Order,
 }
 
 impl Permission {
-    pub const NAMES: [(Self, &str); 9] = [
+    pub const NAMES: [(Self, &str); 10] = [
         (Self::Transfer, "transfer"),
         (Self::Pledge, "pledge"),
         (Self::Release, "release"),
@@ -59,6 +61,7 @@ impl Permission {
         (Self::Issue, "issue"),
         (Self::OpenAccount, "open-account"),
         (Self::Confirm, "confirm"),
+        (Self::Order, "order"),
     ];
 }
 

@@ -9,8 +9,8 @@ use crate::{
     limits::MAX_EXPIRY_MS,
 };
 
-/// The pledgee of a receipt that its holder has locked, and the signer of what no account signs.
-/// No account has this id.
+/// The pledgee of a receipt that its holder has locked, the holder and the pledgee of one that the
+/// registrar holds, and the signer of what no account signs. No account has this id.
 pub const LEDGER_ACCOUNT: AccountId = AccountId(u32::MAX - 1);
 /// The expiry of every leg and derived request: 9999-01-01. No block executes such a request by
 /// itself, and no client concludes from the blocks before that time that it has expired.

@@ -7,9 +7,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use crate::{
-    AccountId, ByteString, Consent, Deal, DealId, Delegate, Height, INNER_EXPIRY_MS,
-    LEDGER_ACCOUNT, Leg, MAX_DEAL_INTERVAL_MS, Operation, Permission, PublicKey, RegistryId,
-    RequestBody, RequestId, SignedDeal, Signer, compute_request_id, decode, encode,
+    AccountId, Act, ByteString, Consent, Deal, DealId, Delegate, Height, INNER_EXPIRY_MS,
+    LEDGER_ACCOUNT, Leg, MAX_DEAL_INTERVAL_MS, Operation, OrderCause, Permission, PublicKey,
+    RegistryId, RequestBody, RequestId, SignedDeal, Signer, compute_request_id, decode, encode,
     limits::{FORMAT_VERSION, MAX_OPERATIONS},
 };
 
@@ -33,6 +33,8 @@ pub enum Cause {
     /// A quorum has replaced the keys of a warehouse. The height and the bytes of earlier inner
     /// requests in the block make the request unique.
     SiteKeys(Height, u32),
+    /// An act of the registrar, or its delayed effect.
+    Order(OrderCause),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -64,6 +66,8 @@ pub enum Extension {
         index: u16,
         to: AccountId,
     },
+    /// An act of the registrar. Valid only in a deal that has one leg, and only acts in it.
+    Act(Act),
 }
 
 impl Extension {
@@ -109,6 +113,13 @@ impl Delegate {
 }
 
 impl Operation {
+    pub fn decode_act(&self) -> Option<Act> {
+        match Extension::from_operation(self)? {
+            Extension::Act(act) => Some(act),
+            _ => None,
+        }
+    }
+
     /// Returns each account that gains a right, with the consent that it can require for that.
     #[inline(always)]
     pub fn list_recipients(&self) -> [Option<(AccountId, Consent)>; 2] {
@@ -145,6 +156,7 @@ impl Operation {
             Self::Governance(_) => match Extension::from_operation(self) {
                 Some(Extension::TransferPart { .. }) => Permission::Transfer,
                 Some(Extension::PledgePart { .. }) => Permission::Pledge,
+                Some(Extension::Act(_)) => Permission::Order,
                 Some(Extension::Reference(_)) => return Authorization::None,
                 _ => return Authorization::Owner,
             },
@@ -169,6 +181,11 @@ pub fn build_inner_body(
 }
 
 impl Leg {
+    /// Returns whether this leg of a well-formed deal consists of acts of the registrar.
+    pub fn has_acts(&self) -> bool {
+        (self.operations.first()).is_some_and(|operation| operation.decode_act().is_some())
+    }
+
     /// Returns the body of the request of this leg, which is at `leg_index` of deal `id`.
     pub fn build_body(&self, id: DealId, leg_index: usize) -> RequestBody {
         let operations = self.operations.iter().cloned();
@@ -206,13 +223,15 @@ pub enum DealError {
          stop it after the lock"
     )]
     LockedOperation { step_index: usize },
+    #[error("a deal with an act of the registrar has one leg, and no other kind of operation")]
+    MixedActs,
 }
 
 impl DealError {
     /// Returns the `operation_index` of the rejection.
     pub fn get_step_index(self) -> usize {
         match self {
-            Self::Length | Self::Interval | Self::LockingAccounts => 0,
+            Self::Length | Self::Interval | Self::LockingAccounts | Self::MixedActs => 0,
             Self::Operation { step_index } | Self::LockedOperation { step_index } => step_index,
         }
     }
@@ -239,6 +258,7 @@ impl Deal {
         {
             return Err(DealError::LockingAccounts);
         }
+        let mut act_count = 0;
         for step in self.iterate_steps() {
             let (step_index, Some(operation)) = (step.index, step.operation) else {
                 continue;
@@ -253,6 +273,10 @@ impl Deal {
             if !locking.is_empty() && !is_lockable {
                 return Err(DealError::LockedOperation { step_index });
             }
+            act_count += usize::from(authorization == Authorization::Permission(Permission::Order));
+        }
+        if act_count > 0 && act_count + 1 != step_count {
+            return Err(DealError::MixedActs);
         }
         Ok(())
     }

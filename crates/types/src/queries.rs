@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::ChangeKind;
 use crate::{
-    AccountId, CommodityId, DealId, Hash, Height, Outcome, Period, ReceiptId, RequestId, SiteId,
-    Unit,
+    AccountId, CommodityId, DealId, Hash, Height, OrderStep, Outcome, Period, PublicKey, ReceiptId,
+    RequestId, SiteId, Unit,
 };
 
 pub const DEFAULT_PAGE_LENGTH: usize = 100;
@@ -238,6 +238,18 @@ pub struct Change {
     /// The loan that the pledgor named.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference: Option<String>,
+    /// The key that signed: the account's or a delegate's. Absent if the ledger derived the request.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<PublicKey>,
+    /// The hash of the document under which the registrar acts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub order: Option<Hash>,
+    /// The account that `order` concerns: the holder before the hold, or the one whose keys change.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub owner: Option<AccountId>,
+    /// When the act that a notice announces takes effect.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub due_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -250,9 +262,46 @@ pub enum ChangeCause {
     Unlock,
     /// A quorum has replaced the keys.
     SiteKeys,
+    /// The registrar holds the receipt.
+    Hold,
+    /// It holds the receipt, and will transfer it at `due_ms`.
+    TransferNotice,
+    /// It holds the receipt, and will cancel it at `due_ms`.
+    VoidNotice,
+    /// It will replace the keys at `due_ms`. Until then, no check of both keys passes.
+    RekeyNotice,
+    /// The hold has ended, and `owner` is the holder again.
+    Lift,
+    /// The registrar's transfer has taken effect.
+    OrderedTransfer,
+    /// The registrar's cancellation has taken effect.
+    Void,
+    /// The pledge from before the hold continues.
+    RestoredPledge,
+    /// The registrar has replaced the keys.
+    Rekey,
+    /// It will not replace them.
+    RekeyCancellation,
     /// A cause of a later release.
     #[serde(other)]
     Other,
+}
+
+impl From<OrderStep> for ChangeCause {
+    fn from(step: OrderStep) -> Self {
+        match step {
+            OrderStep::Hold => Self::Hold,
+            OrderStep::TransferNotice => Self::TransferNotice,
+            OrderStep::VoidNotice => Self::VoidNotice,
+            OrderStep::RekeyNotice => Self::RekeyNotice,
+            OrderStep::Lift => Self::Lift,
+            OrderStep::OrderedTransfer => Self::OrderedTransfer,
+            OrderStep::Void => Self::Void,
+            OrderStep::RestoredPledge => Self::RestoredPledge,
+            OrderStep::Rekey => Self::Rekey,
+            OrderStep::RekeyCancellation => Self::RekeyCancellation,
+        }
+    }
 }
 
 impl Change {
@@ -265,9 +314,15 @@ impl Change {
 
     /// Iterates over the accounts that the change names.
     pub fn iterate_accounts(&self) -> impl Iterator<Item = AccountId> + use<> {
-        [Some(self.signer), self.holder, self.pledgee, self.account]
-            .into_iter()
-            .flatten()
+        [
+            Some(self.signer),
+            self.holder,
+            self.pledgee,
+            self.account,
+            self.owner,
+        ]
+        .into_iter()
+        .flatten()
     }
 }
 

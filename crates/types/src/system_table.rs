@@ -1,10 +1,11 @@
-//! The system table: the records of accounts and deals under leaf 4 of the system tree.
+//! The system table: the records of accounts, deals and the registrar under leaf 4 of the system tree.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Authority, Checkpoint, DealId, Hash, PublicKey, ReceiptId, StateSummary, TreeHead,
+    AccountId, Appointment, Authority, Checkpoint, DealId, Hash, Hold, PublicKey, ReceiptId, Rekey,
+    StateSummary, TreeHead,
 };
 
 /// The index of the table's head in the system tree, which has it only while the table has a record.
@@ -31,6 +32,9 @@ pub const MAX_ACCOUNT_DEALS: usize = 1_024;
 pub enum SystemKey {
     Authority(AccountId),
     Deal(DealId),
+    Registrar {},
+    Rekey(AccountId),
+    Hold(ReceiptId),
 }
 
 /// The irrevocable approval of all legs of `account`.
@@ -85,6 +89,9 @@ impl DealRecord {
 pub enum SystemRecord {
     Authority(Authority),
     Deal(DealRecord),
+    Registrar(Appointment),
+    Rekey(Rekey),
+    Hold(Hold),
 }
 
 impl SystemRecord {
@@ -92,20 +99,44 @@ impl SystemRecord {
         match self {
             Self::Authority(authority) => SystemKey::Authority(authority.account),
             Self::Deal(record) => SystemKey::Deal(record.id),
+            Self::Registrar(_) => SystemKey::Registrar {},
+            Self::Rekey(rekey) => SystemKey::Rekey(rekey.account),
+            Self::Hold(hold) => SystemKey::Hold(hold.receipt),
         }
     }
 
     pub fn as_authority(&self) -> Option<&Authority> {
         match self {
             Self::Authority(authority) => Some(authority),
-            Self::Deal(_) => None,
+            _ => None,
         }
     }
 
     pub fn as_deal(&self) -> Option<&DealRecord> {
         match self {
-            Self::Authority(_) => None,
             Self::Deal(record) => Some(record),
+            _ => None,
+        }
+    }
+
+    pub fn as_appointment(&self) -> Option<&Appointment> {
+        match self {
+            Self::Registrar(appointment) => Some(appointment),
+            _ => None,
+        }
+    }
+
+    pub fn as_rekey(&self) -> Option<&Rekey> {
+        match self {
+            Self::Rekey(rekey) => Some(rekey),
+            _ => None,
+        }
+    }
+
+    pub fn as_hold(&self) -> Option<&Hold> {
+        match self {
+            Self::Hold(hold) => Some(hold),
+            _ => None,
         }
     }
 }

@@ -1,16 +1,16 @@
 //! The changes that a committed request made, and their effect on a receipt.
 
 use vidalia_types::{
-    AccountId, BlockRecord, Cause, DealId, Extension, Operation, Parties, Receipt, ReceiptId,
-    ReceiptStatus, RequestBody, RequestId, Signer,
+    AccountId, BlockRecord, Cause, DERIVED_KEY, DealId, Extension, Operation, OrderCause, Parties,
+    PublicKey, Receipt, ReceiptId, ReceiptStatus, RequestBody, RequestId, Signer,
     queries::{Change, ChangeCause, get_first_cursor},
 };
 
-/// Iterates over the changes of `body`, which committed in the block of `record` and created the
-/// ids from `first_receipt` and `first_account` on. Each has the first cursor of the block and no
-/// `request_id`.
+/// Iterates over the changes of `body`, which committed under `key` in the block of `record` and
+/// created the ids from `first_receipt` and `first_account` on. Each has the first cursor of the
+/// block and no `request_id`.
 pub fn iterate_changes<'a>(
-    body: &'a RequestBody,
+    (key, body): (PublicKey, &'a RequestBody),
     record: &'a BlockRecord,
     first_receipt: ReceiptId,
     first_account: AccountId,
@@ -19,6 +19,8 @@ pub fn iterate_changes<'a>(
         record,
         next_receipt: first_receipt,
         next_account: first_account,
+        key: Some(key).filter(|key| *key != DERIVED_KEY),
+        order: None,
         deal: None,
         cause: None,
         reference: None,
@@ -63,6 +65,8 @@ struct ChangeBuilder<'a> {
     record: &'a BlockRecord,
     next_receipt: ReceiptId,
     next_account: AccountId,
+    key: Option<PublicKey>,
+    order: Option<OrderCause>,
     deal: Option<DealId>,
     cause: Option<ChangeCause>,
     reference: Option<String>,
@@ -90,6 +94,10 @@ impl ChangeBuilder<'_> {
             Extension::Derived(Cause::Lock(deal)) => (Some(deal), Some(ChangeCause::Lock)),
             Extension::Derived(Cause::Unlock(deal)) => (Some(deal), Some(ChangeCause::Unlock)),
             Extension::Derived(Cause::SiteKeys(..)) => (None, Some(ChangeCause::SiteKeys)),
+            Extension::Derived(Cause::Order(cause)) => {
+                self.order = Some(cause);
+                (None, Some(cause.step.into()))
+            }
             Extension::Reference(text) => {
                 return self.reference = Some(text).filter(|text| !text.is_empty());
             }
@@ -136,6 +144,10 @@ impl ChangeBuilder<'_> {
             deal: self.deal,
             cause: self.cause,
             reference: parties.pledgee.and_then(|_| self.reference.clone()),
+            key: self.key,
+            order: self.order.map(|cause| cause.order),
+            owner: self.order.map(|cause| cause.owner),
+            due_ms: self.order.and_then(|cause| cause.due_ms),
         })
     }
 }

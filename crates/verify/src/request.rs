@@ -64,7 +64,7 @@ impl ExecutedRequest {
     pub fn list_changes(&self) -> Vec<Change> {
         let (body, result) = (&self.body, self.result);
         iterate_changes(
-            body,
+            (self.key, body),
             &self.block,
             result.first_receipt,
             result.first_account,

@@ -98,9 +98,6 @@ pub struct TitleReport<'a> {
     #[serde(flatten)]
     pub record: ReceiptReport<'a>,
     pub changes: &'a [Change],
-    /// The key of each request of `changes` that was signed: that of its account or of a delegate.
-    pub request_keys:
-        std::collections::BTreeMap<vidalia_types::RequestId, vidalia_types::PublicKey>,
     pub origin: TitleOrigin,
     pub period: Period,
     /// Set if `record` is that of the checkpoint.
@@ -117,10 +114,6 @@ impl<'a> TitleReport<'a> {
         Self {
             record: ReceiptReport::new(&current.receipt, &current.terms),
             changes: &title.changes,
-            request_keys: (title.proof.requests.iter())
-                .map(|entry| (entry.request.result.request_id, entry.request.key))
-                .filter(|(_, key)| *key != vidalia_types::DERIVED_KEY)
-                .collect(),
             origin: match title.proof.test_genesis {
                 None => TitleOrigin::Issue,
                 Some(_) => TitleOrigin::Genesis,

@@ -49,12 +49,14 @@ pub enum WorkflowError {
     #[error("key {key} is not a delegate of account {account}")]
     NotDelegate { account: AccountId, key: PublicKey },
     #[error(
-        "account {0} has locked deals, or many withdrawals, from before its last change of keys; bind the key after their deadlines"
+        "account {0} has locked deals, or many withdrawals, from before its last change of keys, or the registrar is about to replace its keys; bind the key once those have ended"
     )]
     InheritedLocks(AccountId),
     /// Arguments that no state of the registry makes valid.
     #[error("{0}")]
     InvalidInput(String),
+    #[error("the registry has no registrar; only a quorum can appoint one")]
+    NoRegistrar,
     #[error("not signed: {0}")]
     RefusedDeal(String),
     #[error("account {0} is not the warehouse of a site")]

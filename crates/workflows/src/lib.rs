@@ -23,6 +23,7 @@ pub mod key_file;
 pub mod listings;
 pub mod portfolio;
 mod problems;
+pub mod registrar;
 pub mod reports;
 pub mod requests;
 pub mod signers;

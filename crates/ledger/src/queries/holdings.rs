@@ -30,11 +30,12 @@ pub(super) fn iterate_accounts(record: &ReceiptRecord) -> impl Iterator<Item = A
     let receipt = record.to_receipt(ReceiptId(0));
     let pledgee = (receipt.pledgee)
         .filter(|id| ![receipt.holder, vidalia_types::LEDGER_ACCOUNT].contains(id));
-    let is_active = receipt.status == ReceiptStatus::Active;
+    let is_listed =
+        receipt.status == ReceiptStatus::Active && receipt.holder != vidalia_types::LEDGER_ACCOUNT;
     [receipt.holder]
         .into_iter()
         .chain(pledgee)
-        .filter(move |_| is_active)
+        .filter(move |_| is_listed)
 }
 
 #[inline]

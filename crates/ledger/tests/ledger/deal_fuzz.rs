@@ -1,4 +1,4 @@
-//! Random deals, delegates and consent against the model, across restarts.
+//! Random deals, delegates, consent and acts of the registrar against the model, across restarts.
 
 use std::collections::BTreeSet;
 
@@ -10,7 +10,7 @@ use crate::{
     fuzz::mutate_bytes,
     harness::{Harness, assert_included},
     model::Tables,
-    workload::start_deal_workload,
+    workload::{start_deal_workload, start_registrar_workload},
 };
 
 /// Follows the proved ring of the system table at `checkpoint`, and compares it with `tables`.
@@ -122,9 +122,36 @@ fn match_the_model_on_deals_delegates_and_consent() {
 }
 
 #[test]
+fn match_the_model_on_acts_of_the_registrar() {
+    let mut step_counts = [0; 10];
+    for seed in 0..16 {
+        let (mut harness, mut workload) = start_registrar_workload(seed);
+        for index in 0..80 {
+            harness.now_ms += workload.rng.random_range(0..3) * 1_000 + 999;
+            workload.run_block(&mut harness, 30, |_, _| {});
+            if index % 20 == 15 {
+                workload.change_registrar(&mut harness);
+            }
+            if index % 5 == 0 {
+                let (checkpoint, tables) = (harness.end_period(), &workload.model.tables);
+                assert_system_table(&harness, &checkpoint, tables);
+            }
+        }
+        for step in &workload.model.tables.system.order_steps {
+            step_counts[*step as usize] += 1;
+        }
+    }
+    assert!(
+        step_counts.iter().all(|count| *count >= 5),
+        "{step_counts:?}"
+    );
+}
+
+#[test]
 fn match_the_model_on_mutated_deals() {
-    for seed in 0..6 {
-        let (mut harness, mut workload) = start_deal_workload(seed);
+    for seed in 0..12 {
+        let start = [start_deal_workload, start_registrar_workload][seed as usize / 6];
+        let (mut harness, mut workload) = start(seed);
         for _ in 0..20 {
             workload.run_block(&mut harness, 150, |rng, request| {
                 if rng.random() {
@@ -137,8 +164,9 @@ fn match_the_model_on_mutated_deals() {
 
 #[test]
 fn execute_deals_equally_after_a_snapshot_and_after_applying_the_log() {
-    for seed in 0..6 {
-        let (mut continuous, mut workload) = start_deal_workload(seed);
+    for seed in 0..12 {
+        let start = [start_deal_workload, start_registrar_workload][seed as usize / 6];
+        let (mut continuous, mut workload) = start(seed);
         for _ in 0..12 {
             workload.run_block(&mut continuous, 40, |_, _| {});
             let mut restarted = match workload.rng.random_ratio(1, 3) {

@@ -89,7 +89,7 @@ impl Harness {
         assert_eq!(self.submit_extension(account, addition), (0, Committed));
     }
 
-    fn get_parties(&self, id: u64) -> (u32, Option<u32>) {
+    pub fn get_parties(&self, id: u64) -> (u32, Option<u32>) {
         let receipt = self.get_receipt(id);
         (receipt.holder.0, receipt.pledgee.map(|pledgee| pledgee.0))
     }
@@ -100,7 +100,7 @@ impl Harness {
     }
 
     /// Account 1 sells receipt 1 to account 2, and account 3 confirms.
-    fn lock_sale(&mut self) -> Deal {
+    pub fn lock_sale(&mut self) -> Deal {
         let deal = self.draft_deal(&[1], &[(1, &[build_transfer(1, 2, 2)]), (3, &[])]);
         assert_eq!(self.lock_deal(&deal, 1), (0, Committed));
         deal

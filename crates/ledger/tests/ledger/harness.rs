@@ -174,6 +174,10 @@ impl Harness {
         encode_request(&key, &self.build_body(signer, operations))
     }
 
+    pub fn get_next_height(&self) -> Height {
+        self.ledger.get_position().height.get_next()
+    }
+
     pub fn compute_id(&self, request: &[u8]) -> RequestId {
         RawRequest::parse(request)
             .unwrap()

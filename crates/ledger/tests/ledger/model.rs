@@ -9,6 +9,7 @@ use vidalia_types::{Outcome::*, *};
 use crate::{
     harness::Harness,
     model_deals::{DealTables, decode_extension},
+    model_registrar::RegistrarTables,
 };
 
 /// The lifetime limit of a site in multiples of its quota. No workload nears the lifetime capacity.
@@ -21,6 +22,7 @@ pub struct Tables {
     pub accounts: Vec<Account>,
     pub sites: Vec<Site>,
     pub system: DealTables,
+    pub registrar: RegistrarTables,
 }
 
 pub struct Model {
@@ -83,6 +85,7 @@ impl Model {
             terms,
             accounts,
             sites,
+            registrar: RegistrarTables::default(),
             system: DealTables {
                 registry_id: summary.registry_id,
                 ..DealTables::default()
@@ -171,7 +174,7 @@ impl Tables {
         let signer = *self.accounts.get(id.0 as usize).ok_or((0, WrongKey))?;
         let is_delegated = key != signer.key && Some(key) != signer.recovery_key;
         if is_delegated {
-            self.authorize_delegates(id, &[key], &body.operations)?;
+            self.authorize_delegates(id, &[key], 1, &body.operations)?;
         }
         let (receipt_count, mut parts) = (self.receipts.len(), Vec::new());
         for (operation, index) in body.operations.iter().zip(0..=u8::MAX) {
@@ -349,7 +352,7 @@ impl Tables {
         ])
     }
 
-    fn is_unknown(&self, account: AccountId) -> bool {
+    pub fn is_unknown(&self, account: AccountId) -> bool {
         account.0 as usize >= self.accounts.len()
     }
 
@@ -452,7 +455,7 @@ impl Tables {
         ])
     }
 
-    fn recompute_totals(&mut self, site: SiteId) {
+    pub fn recompute_totals(&mut self, site: SiteId) {
         let mut sums = BTreeMap::new();
         for receipt in &self.receipts {
             if receipt.site == site && receipt.status == ReceiptStatus::Active {

@@ -13,7 +13,10 @@ type Rejection = (u8, Outcome);
 #[derive(Clone, Default)]
 pub struct DealTables {
     pub registry_id: RegistryId,
+    pub height: Height,
     pub now_ms: u64,
+    /// The bytes of the inner requests of the block.
+    pub inner_bytes: u32,
     pub delegates: BTreeMap<AccountId, Vec<DelegateState>>,
     pub consents: BTreeMap<AccountId, Consent>,
     pub deals: BTreeMap<DealId, DealRecord>,
@@ -21,6 +24,8 @@ pub struct DealTables {
     pub inner_results: Vec<RequestResult>,
     /// Every deal that has ever committed or been withdrawn. No rule reads it.
     pub ended_deals: Vec<DealId>,
+    /// The step of every request that an order has caused. No rule reads it.
+    pub order_steps: Vec<OrderStep>,
 }
 
 fn get_target(operation: &Operation) -> Option<VersionedReceipt> {
@@ -48,6 +53,7 @@ fn name_permission(operation: &Operation) -> String {
         (Operation::After(_), _) | (_, Some(Extension::Reference(_))) => String::new(),
         (_, Some(Extension::TransferPart { .. })) => "transfer".to_owned(),
         (_, Some(Extension::PledgePart { .. })) => "pledge".to_owned(),
+        (_, Some(Extension::Act(_))) => "order".to_owned(),
         (Operation::RotateKey { .. } | Operation::Governance(_), _) => "owner".to_owned(),
         _ => {
             let json = serde_json::to_value(operation).unwrap();
@@ -71,6 +77,17 @@ fn find_forbidden(delegate: &Delegate, operations: &[Operation]) -> Option<u8> {
             .position(|name| !name.is_empty() && !has_name(name)))
         .map(|index| index as u8),
     }
+}
+
+fn find_act(operation: &Operation) -> Option<Act> {
+    match decode_extension(operation)? {
+        Extension::Act(act) => Some(act),
+        _ => None,
+    }
+}
+
+fn list_acts(leg: &Leg) -> Vec<Act> {
+    Vec::from_iter(leg.operations.iter().filter_map(find_act))
 }
 
 /// Returns each leg with the index of its step.
@@ -117,7 +134,11 @@ fn check_form(deal: &Deal) -> Result<(), Rejection> {
             }
         }
     }
-    Ok(())
+    let act_count = deal.legs.iter().flat_map(list_acts).count();
+    match act_count > 0 && (act_count < operation_count || deal.legs.len() > 1) {
+        true => Err((0, InvalidOperation)),
+        false => Ok(()),
+    }
 }
 
 fn build_body(
@@ -166,6 +187,7 @@ impl DealTables {
     }
 
     fn push_result(&mut self, key: PublicKey, body: &RequestBody) -> &mut RequestResult {
+        self.inner_bytes += 40 + encode(body).len() as u32;
         self.inner_results.push(RequestResult {
             request_id: compute_request_id(&self.registry_id, &key, &encode(body)),
             expires_at_ms: body.expires_at_ms,
@@ -177,11 +199,11 @@ impl DealTables {
         self.inner_results.last_mut().unwrap()
     }
 
-    fn derive_request(&mut self, signer: AccountId, cause: Cause, operations: &[Operation]) {
+    pub fn derive_request(&mut self, signer: AccountId, cause: Cause, operations: &[Operation]) {
         if operations
             .iter()
             .any(|operation| get_target(operation).is_some())
-            || matches!(cause, Cause::Commit(_))
+            || matches!(cause, Cause::Commit(_) | Cause::Order(_))
         {
             let body = build_body(signer, 0, Extension::Derived(cause), operations);
             self.push_result(PublicKey([0; 32]), &body);
@@ -231,11 +253,15 @@ impl DealTables {
 }
 
 impl Tables {
+    fn has_hidden_recovery_key(&self, account: AccountId) -> bool {
+        self.system.has_inherited_lock(account) || self.registrar.rekeys.contains_key(&account)
+    }
+
     pub fn list_account_leaves(&self) -> Vec<Account> {
         let mut leaves = self.accounts.clone();
         for leaf in leaves
             .iter_mut()
-            .filter(|leaf| self.system.has_inherited_lock(leaf.id))
+            .filter(|leaf| self.has_hidden_recovery_key(leaf.id))
         {
             leaf.recovery_key = Some(INHERITED_LOCKS_KEY);
         }
@@ -257,18 +283,27 @@ impl Tables {
                 .get(&account.id)
                 .copied()
                 .unwrap_or_default(),
-            inherited_locks: (system.has_inherited_lock(account.id)).then_some(InheritedLocks {
+            inherited_locks: (self.has_hidden_recovery_key(account.id)).then_some(InheritedLocks {
                 recovery_key: account.recovery_key,
             }),
         });
         let authorities =
             authorities.filter(|authority| *authority != Authority::new(authority.account));
         let deals = system.deals.values().cloned().map(SystemRecord::Deal);
-        Vec::from_iter(authorities.map(SystemRecord::Authority).chain(deals))
+        Vec::from_iter(
+            authorities
+                .map(SystemRecord::Authority)
+                .chain(deals)
+                .chain(self.registrar.iterate_records()),
+        )
     }
 
-    pub fn begin_block(&mut self, now_ms: u64) {
-        self.system.now_ms = now_ms;
+    pub fn begin_block(&mut self, height: Height, now_ms: u64) {
+        (
+            self.system.height,
+            self.system.now_ms,
+            self.system.inner_bytes,
+        ) = (height, now_ms, 0);
         let mut deadlines = Vec::from_iter(
             self.system
                 .deals
@@ -282,9 +317,10 @@ impl Tables {
         {
             self.end_deal(id);
         }
+        self.execute_due_acts();
     }
 
-    fn end_deal(&mut self, id: DealId) {
+    pub fn end_deal(&mut self, id: DealId) {
         let mut releases = Vec::new();
         for id in self
             .system
@@ -310,6 +346,7 @@ impl Tables {
         &mut self,
         account: AccountId,
         keys: &[PublicKey],
+        min_count: usize,
         operations: &[Operation],
     ) -> Result<PublicKey, Rejection> {
         let states = keys
@@ -321,6 +358,7 @@ impl Tables {
         let Some(first) = eligible
             .iter()
             .find(|state| usize::from(state.delegate.approvals) <= eligible.len())
+            .filter(|_| eligible.len() >= min_count)
         else {
             return Err(
                 (results.iter().find_map(|result| result.clone().err())).unwrap_or((0, WrongKey))
@@ -347,10 +385,12 @@ impl Tables {
         };
         let mut nanograms = 0;
         for (operation, index) in operations.iter().zip(0..) {
-            let (quantity, unit) = match (operation, get_target(operation)) {
+            let ordered = find_act(operation).and_then(|act| act.action.get_receipt());
+            let id = get_target(operation).map(|target| target.id).or(ordered);
+            let (quantity, unit) = match (operation, id) {
                 (Operation::Issue(issuance), _) => (issuance.quantity, issuance.unit),
                 (_, None) => continue,
-                (_, Some(target)) => match self.receipts.get(target.id.0 as usize) {
+                (_, Some(id)) => match self.receipts.get(id.0 as usize) {
                     None => return Err((index, UnknownReceipt)),
                     Some(receipt) if receipt.status != ReceiptStatus::Active => {
                         return Err((index, ReceiptRetired));
@@ -651,11 +691,18 @@ impl Tables {
                 && entry.request_id
                     == compute_request_id(&self.system.registry_id, &entry.key, &body)
         });
-        let keys = Vec::from_iter(entries.map(|entry| entry.key));
-        match keys.contains(&owner_key) {
+        let (mut keys, mut min_count) = (Vec::from_iter(entries.map(|entry| entry.key)), 1);
+        if !list_acts(leg).is_empty() {
+            let appointment = (self.registrar.appointment.as_ref())
+                .filter(|appointment| appointment.account == leg.account)
+                .ok_or((step, WrongKey))?;
+            keys.retain(|key| appointment.keys.contains(key));
+            min_count = appointment.approvals.into();
+        }
+        match min_count == 1 && keys.contains(&owner_key) {
             true => Ok(owner_key),
             false => self
-                .authorize_delegates(leg.account, &keys, &leg.operations)
+                .authorize_delegates(leg.account, &keys, min_count, &leg.operations)
                 .map_err(|(index, outcome)| match outcome {
                     UnknownReceipt | ReceiptRetired => (step + 1 + index, outcome),
                     _ => (step, outcome),
@@ -758,6 +805,7 @@ impl Tables {
             let mut parts = Vec::new();
             for (operation, offset) in leg.operations.iter().zip(1..) {
                 match decode_extension(operation) {
+                    Some(Extension::Act(_)) => Ok(()),
                     Some(extension) => (self.apply_extension(signer, extension, receipt_count))
                         .map(|part| parts.extend(part.map(|part| (step + offset, part)))),
                     None => self.apply_with_consent(signer, signer.key, operation, &is_party),
@@ -777,6 +825,10 @@ impl Tables {
                 .get(account_count)
                 .map_or(AccountId(0), |account| account.id);
             self.apply_parts(signer, Some(id), parts, &is_party)?;
+            for (act, offset) in list_acts(leg).into_iter().zip(1..) {
+                self.apply_act(act)
+                    .map_err(|outcome| (step + offset, outcome))?;
+            }
         }
         Ok(())
     }

@@ -10,6 +10,7 @@ use crate::{
     deal_workload::DealGenerator,
     harness::{Harness, create_key},
     model::{Model, Tables, compute_head},
+    registrar_workload::generate_registrar_request,
 };
 
 pub struct Workload {
@@ -18,9 +19,11 @@ pub struct Workload {
     /// Every request so far, for duplicates.
     history: Vec<Vec<u8>>,
     /// Valid keys, and one of small order.
-    keys: Vec<PublicKey>,
+    pub keys: Vec<PublicKey>,
     /// The drafts so far, once requests for deals, delegates and consent are generated.
     pub deals: Option<Vec<Deal>>,
+    /// Whether a quarter of the requests concern the registrar.
+    pub has_acts: bool,
 }
 
 /// Returns a registry with a large site, a site that soon reaches its limits, and an inactive one.
@@ -49,6 +52,7 @@ pub fn start_workload(seed: u64) -> (Harness, Workload) {
         model: Model::new(&mut harness),
         history: Vec::new(),
         deals: None,
+        has_acts: false,
         keys: (2..8).map(create_key).chain([PublicKey([0; 32])]).collect(),
     };
     (harness, workload)
@@ -58,6 +62,14 @@ pub fn start_workload(seed: u64) -> (Harness, Workload) {
 pub fn start_deal_workload(seed: u64) -> (Harness, Workload) {
     let (harness, mut workload) = start_workload(seed);
     workload.deals = Some(Vec::new());
+    (harness, workload)
+}
+
+/// Like `start_deal_workload`, with a registrar.
+pub fn start_registrar_workload(seed: u64) -> (Harness, Workload) {
+    let (mut harness, mut workload) = start_deal_workload(seed);
+    workload.has_acts = true;
+    workload.change_registrar(&mut harness);
     (harness, workload)
 }
 
@@ -72,7 +84,9 @@ impl Workload {
     ) -> (Vec<Vec<u8>>, ExecutionRecord) {
         let mut requests = Vec::new();
         let mut expected = Vec::new();
-        self.model.tables.begin_block(harness.now_ms);
+        self.model
+            .tables
+            .begin_block(harness.get_next_height(), harness.now_ms);
         let mut results = std::mem::take(&mut self.model.tables.system.inner_results);
         for _ in 0..self.rng.random_range(0..=max_request_count) {
             let mut request = self.generate_request(harness);
@@ -98,6 +112,9 @@ impl Workload {
         let (rng, tables) = (&mut self.rng, &self.model.tables);
         if let Some(earlier) = self.history.choose(rng).filter(|_| rng.random_ratio(1, 8)) {
             return earlier.clone();
+        }
+        if self.has_acts && rng.random_ratio(1, 4) {
+            return generate_registrar_request(rng, (tables, &self.keys), harness);
         }
         let mut generator = Generator {
             rng,

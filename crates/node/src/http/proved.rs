@@ -124,6 +124,21 @@ pub fn build_proof_routes<S: ProofSource>() -> Router<S> {
             "/v1/deals/{id}/proof",
             build_get_route(|id| ProofSubject::System(SystemKey::Deal(id))),
         )
+        .route(
+            "/v1/registrar",
+            get(|State(source): State<S>, Query(query)| {
+                let subject = ProofSubject::System(SystemKey::Registrar {});
+                serve_proof(source, subject, query, Format::Json)
+            }),
+        )
+        .route(
+            "/v1/accounts/{id}/rekey",
+            build_get_route(|id| ProofSubject::System(SystemKey::Rekey(id))),
+        )
+        .route(
+            "/v1/receipts/{id}/hold",
+            build_get_route(|id| ProofSubject::System(SystemKey::Hold(id))),
+        )
         .route("/v1/sites/{id}/proof", build_get_route(ProofSubject::Site))
         .route("/v1/accounts/{id}/portfolio", get(list_portfolio::<S>))
         .route(

@@ -33,7 +33,7 @@ use vidalia_cli::{failure::report_failure, output::Output};
 
 use self::{
     clerk::{accounts, export, import, totals},
-    deals::{deal, delegate},
+    deals::{deal, delegate, registrar},
     documents::{prove, verify},
     runtime::block_on,
     trader::{history, holdings, transfer_file},
@@ -78,6 +78,9 @@ enum Command {
     Delegate(delegate::DelegateCommand),
     /// Accept transfers, pledges or issues only in deals that you sign
     Consent(delegate::ConsentArguments),
+    /// Show the registrar and its holds, or draft one of its acts
+    #[command(subcommand)]
+    Registrar(registrar::RegistrarCommand),
     /// Transfer the receipts that a CSV file lists
     TransferFile(transfer_file::TransferFileArguments),
     /// List the receipts that an account holds or has in pledge
@@ -168,6 +171,7 @@ impl Arguments {
             Command::Deal(command) => block_on(deal::run_deal(command, output)),
             Command::Delegate(command) => block_on(delegate::run_delegate(command, output)),
             Command::Consent(arguments) => block_on(delegate::set_consent(arguments, output)),
+            Command::Registrar(command) => block_on(registrar::run_registrar(command, output)),
             Command::TransferFile(arguments) => {
                 block_on(transfer_file::transfer_receipts(arguments, output))
             }

@@ -23,10 +23,7 @@ async fn let_a_clerk_issue_within_a_limit_until_removed() {
     let receipt = issue("A1", 0)["receipt"].clone();
     issue("A2", 1);
     let title = workspace.check_read(&format!("title --receipt {receipt}"), 0);
-    assert_eq!(
-        title["request_keys"][title["changes"][0]["request_id"].as_str().unwrap()],
-        key
-    );
+    assert_eq!(title["changes"][0]["key"], key);
     for command in [
         "transfer --receipt 0 --to 1",
         "rotate-key --new-key other",

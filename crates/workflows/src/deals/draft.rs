@@ -182,7 +182,11 @@ pub async fn draft_approval(
     .await
 }
 
-async fn build_file(client: &Client, legs: Vec<Leg>, options: &DealOptions) -> Result<DealFile> {
+pub(crate) async fn build_file(
+    client: &Client,
+    legs: Vec<Leg>,
+    options: &DealOptions,
+) -> Result<DealFile> {
     let lifetime_ms = u64::try_from(options.lifetime.as_millis()).unwrap_or(u64::MAX);
     if !(1..=MAX_DEAL_LIFETIME_MS).contains(&lifetime_ms) {
         return Err(InvalidInput(

@@ -3,9 +3,47 @@
 use std::fmt;
 
 use serde::Serialize;
-use vidalia_types::{AccountId, Deal, Extension, Operation, Outcome};
+use vidalia_types::{AccountId, Deal, Extension, Operation, Outcome, PublicKey, RegistrarAction};
 
 use crate::get_variant_name;
+
+pub fn describe_keys(key: PublicKey, recovery_key: Option<PublicKey>) -> String {
+    match recovery_key {
+        Some(recovery_key) => format!("key {key} and recovery key {recovery_key}"),
+        None => format!("key {key} and no recovery key"),
+    }
+}
+
+pub fn describe_action(action: RegistrarAction) -> String {
+    match action {
+        RegistrarAction::Hold(id) => format!("hold receipt {id}"),
+        RegistrarAction::Lift(id) => format!("lift the hold on receipt {id}"),
+        RegistrarAction::Transfer { receipt, to } => {
+            format!(
+                "hold receipt {receipt} and then transfer it to account {}",
+                to.to_checksummed()
+            )
+        }
+        RegistrarAction::Void(id) => format!("hold receipt {id} and then void it"),
+        RegistrarAction::Rekey {
+            account,
+            key,
+            recovery_key,
+        } => {
+            format!(
+                "give account {} {}",
+                account.to_checksummed(),
+                describe_keys(key, recovery_key)
+            )
+        }
+        RegistrarAction::CancelRekey(account) => {
+            format!(
+                "cancel the replacement of the keys of account {}",
+                account.to_checksummed()
+            )
+        }
+    }
+}
 
 /// Returns `operation` of a leg in words.
 pub fn describe_operation(operation: &Operation) -> String {
@@ -35,10 +73,8 @@ pub fn describe_operation(operation: &Operation) -> String {
             String::from_utf8_lossy(&issuance.terms.0)
         ),
         Operation::OpenAccount { key, recovery_key } => format!(
-            "open an account with key {key} and {}",
-            recovery_key.map_or("no recovery key".to_owned(), |key| format!(
-                "recovery key {key}"
-            ))
+            "open an account with {}",
+            describe_keys(*key, *recovery_key)
         ),
         Operation::RotateKey { .. } | Operation::After(_) | Operation::Governance(_) => {
             match Extension::from_operation(operation) {
@@ -49,6 +85,9 @@ pub fn describe_operation(operation: &Operation) -> String {
                     format!("pledge part {} to account {to}", u32::from(index) + 1)
                 }
                 Some(Extension::Reference(text)) => format!("name the loan {text:?}"),
+                Some(Extension::Act(act)) => {
+                    format!("{} under order {}", describe_action(act.action), act.order)
+                }
                 _ => "an operation that no deal can have".to_owned(),
             }
         }
@@ -73,7 +112,25 @@ impl Obstacle {
         use Outcome::*;
 
         let step = deal.iterate_steps().find(|step| step.index == step_index);
+        let has_acts = deal.legs.first().is_some_and(|leg| leg.has_acts());
         let cause = match (step.map(|step| step.operation), outcome) {
+            (Some(None), WrongKey) if has_acts => {
+                "the account is not the registrar, or too few appointed keys that are its delegates have signed"
+            }
+            (Some(Some(_)), NotHolder) if has_acts => "the registrar does not hold the receipt",
+            (Some(Some(_)), Pledged) if has_acts => {
+                "a pledged receipt cannot be voided; its pledgee must release it first"
+            }
+            (Some(Some(_)), VersionConflict) if has_acts => {
+                "no replacement of the account's keys is pending"
+            }
+            (Some(Some(_)), InvalidOperation) if has_acts => {
+                "the registrar cannot replace its own keys, or those of a warehouse"
+            }
+            (Some(Some(_)), UnknownAccount) if has_acts => "the account does not exist",
+            (Some(Some(_)), QuotaExceeded) if has_acts => {
+                "the registrar has 16,384 holds and pending replacements of keys"
+            }
             (None, WrongKey) => {
                 "the key is not a current key of the account that sends the request"
             }
@@ -94,14 +151,15 @@ impl Obstacle {
             }
             (_, VersionConflict) => "the receipt has another version than the deal names",
             (_, Pledged) => "the receipt is pledged, or locked for another deal",
-            (_, NotHolder) => "the account is not the holder",
-            (_, NotPledgee) => "the account is not the pledgee",
+            (_, NotHolder) => "the account is not the holder, or the registrar holds the receipt",
+            (_, NotPledgee) => "the account is not the pledgee, or the registrar holds the receipt",
             (_, ReceiptRetired) => "the receipt is split or cancelled",
             (_, UnknownAccount) => {
                 "the recipient does not exist, or requires consent and has no leg"
             }
             (_, WrongSerial) => "the site has issued another receipt since the draft",
             (_, UnknownReceipt) => "the receipt or part does not exist",
+            (_, InvalidKey) => "a new key is not valid",
             _ => "the operation is not allowed",
         };
         Self {

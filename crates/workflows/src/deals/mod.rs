@@ -1,5 +1,6 @@
 //! Deals: the file that the parties pass around, its draft, and its review from proofs.
 
+mod acts;
 mod draft;
 mod effects;
 mod ending;
@@ -8,10 +9,12 @@ mod file;
 mod review;
 mod signing;
 
+pub use acts::ActReview;
+pub(crate) use draft::build_file;
 pub use draft::{DealOptions, PartyAction, PartyStep, PartyStepError, draft_approval, draft_deal};
 pub use effects::{Effect, Right};
 pub use ending::{count_new_receipts, determine_ending, find_obstacle};
-pub use explanation::{Obstacle, describe_operation};
+pub use explanation::{Obstacle, describe_action, describe_keys, describe_operation};
 pub use file::DealFile;
 pub use review::{DealReview, DealStatus, LegStanding, Party, review_deal};
 pub use signing::{Signing, SigningPlan, plan_signing, sign_deal};

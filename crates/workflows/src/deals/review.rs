@@ -9,11 +9,12 @@ use futures_util::future::try_join_all;
 use serde::Serialize;
 use vidalia_client::{Client, DealHistory, ProofTarget, RequestLookup};
 use vidalia_types::{
-    AccountId, Authority, Consent, Deal, DealId, DealLock, DealRecord, DealState, Extension, Leg,
-    Operation, Outcome, Period, PublicKey, StateSummary, SystemKey, SystemRecord,
+    AccountId, Appointment, Authority, Consent, Deal, DealId, DealLock, DealRecord, DealState,
+    Extension, Leg, Operation, Outcome, Period, PublicKey, StateSummary, SystemKey, SystemRecord,
 };
 
 use super::{
+    acts::{ActReview, review_acts},
     effects::{Effect, compute_effects},
     explanation::{Obstacle, describe_operation},
     file::DealFile,
@@ -76,21 +77,26 @@ pub struct Party {
 pub(super) struct Signers {
     pub(super) key: PublicKey,
     pub(super) authority: Authority,
+    /// Present if the deal has acts, and the account is the registrar.
+    appointment: Option<Appointment>,
 }
 
 impl Signers {
     /// Returns the approvals that `key` needs for `leg` at `now_ms`, or `None` if it may not sign it.
     pub(super) fn get_approvals(&self, key: &PublicKey, leg: &Leg, now_ms: u64) -> Option<usize> {
-        if *key == self.key {
-            return Some(1);
-        }
+        let min_approvals = match &self.appointment {
+            Some(appointment) if appointment.keys.contains(key) => appointment.approvals,
+            _ if leg.has_acts() => return None,
+            _ if *key == self.key => return Some(1),
+            _ => 1,
+        };
         let state =
             (self.authority.find_delegate(key)).filter(|state| !state.is_expired(now_ms))?;
         let is_permitted = state
             .delegate
             .find_forbidden_operation(&leg.operations)
             .is_none();
-        is_permitted.then_some(state.delegate.approvals.into())
+        is_permitted.then_some(state.delegate.approvals.max(min_approvals).into())
     }
 }
 
@@ -105,6 +111,9 @@ pub struct DealReview {
     pub legs: Vec<LegReview>,
     /// Empty unless the deal is open.
     pub parties: Vec<Party>,
+    /// What the registrar does, if the deal is open. It then has no `parties`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub acts: Vec<ActReview>,
     /// Whether the deal is open, and only confirmations can still stop it before the deadline.
     pub is_secured: bool,
     /// The accounts that have not locked, and so can still withdraw.
@@ -148,6 +157,10 @@ async fn fetch_signers(
     let recipients = list_recipients(deal).into_iter().map(|(_, id, _)| id);
     let accounts = deal.legs.iter().map(|leg| leg.account).chain(recipients);
     let accounts = BTreeSet::from_iter(accounts.filter(|id| u64::from(id.0) < state.accounts.size));
+    let appointment = match deal.legs.iter().any(Leg::has_acts) {
+        true => client.fetch_appointment(target).await?,
+        false => None,
+    };
     let entries = try_join_all(accounts.into_iter().map(async |id| {
         let (proof, authority) = tokio::try_join!(
             client.fetch_account_proof(id, target),
@@ -158,6 +171,9 @@ async fn fetch_signers(
             Signers {
                 key: proof.leaf.key,
                 authority,
+                appointment: appointment
+                    .clone()
+                    .filter(|appointment| appointment.account == id),
             },
         ))
     }));
@@ -305,6 +321,36 @@ impl DealReview {
     }
 }
 
+/// Returns what `deal`, which has `locks`, would do in `state`, or else the step that it rejects.
+async fn run_trial(
+    client: &Client,
+    (deal, locks): (&Deal, &[DealLock]),
+    signers: &BTreeMap<AccountId, Signers>,
+    (state, target): (&StateSummary, ProofTarget),
+) -> Result<Result<(Vec<Party>, Vec<ActReview>), (usize, Outcome)>> {
+    let ids = deal.iterate_steps().filter_map(|step| {
+        let operation = step.operation?;
+        let id = operation.get_definition().target.map(|target| target.id);
+        id.or_else(|| operation.decode_act()?.action.get_receipt())
+    });
+    let ids = Vec::from_iter(ids.filter(|id| id.0 < state.receipts.size));
+    let receipts = match ids.is_empty() {
+        true => None,
+        false => Some(client.fetch_batch_proof(&ids, target).await?),
+    };
+    let holdings = Vec::from_iter(receipts.iter().flat_map(|proof| proof.iterate_holdings()));
+    if let Some(leg) = deal.legs.iter().find(|leg| leg.has_acts()) {
+        let appointment =
+            (signers.get(&leg.account)).and_then(|signers| signers.appointment.as_ref());
+        let acts = review_acts(client, (leg, appointment), holdings, (state, target)).await?;
+        return Ok(acts.map(|acts| (Vec::new(), acts)));
+    }
+    let refused_issue = find_refused_issue(client, deal, target).await?;
+    let effects =
+        refused_issue.map_or_else(|| compute_effects(deal, locks, holdings.into_iter()), Err);
+    Ok(effects.map(|effects| (list_parties(deal, &effects), Vec::new())))
+}
+
 /// Reviews the deal of `file` at a checkpoint that satisfies `target`.
 pub async fn review_deal(
     client: &Client,
@@ -318,23 +364,9 @@ pub async fn review_deal(
     let (state, period) = (&proof.state, proof.checkpoint.period);
     let record = (proof.find_record(SystemKey::Deal(deal_id))).and_then(SystemRecord::as_deal);
     let locks = record.map_or(&[][..], DealRecord::get_locks);
-    let steps = deal
-        .iterate_steps()
-        .filter_map(|step| step.operation?.get_definition().target);
-    let ids = Vec::from_iter(
-        steps
-            .map(|target| target.id)
-            .filter(|id| id.0 < state.receipts.size),
-    );
     let target = ProofTarget::Period(period);
     let signers = fetch_signers(client, deal, state, target).await?;
-    let receipts = match ids.is_empty() {
-        true => None,
-        false => Some(client.fetch_batch_proof(&ids, target).await?),
-    };
-    let holdings = receipts.iter().flat_map(|proof| proof.iterate_holdings());
-    let refused_issue = find_refused_issue(client, deal, target).await?;
-    let effects = refused_issue.map_or_else(|| compute_effects(deal, locks, holdings), Err);
+    let effects = run_trial(client, (deal, locks), &signers, (state, target)).await?;
     let status =
         determine_status(client, file, record, (state.timestamp_ms, effects.is_ok())).await?;
     // Nobody may sign a deal that starts ahead, because it may not be withdrawable yet.
@@ -354,16 +386,15 @@ pub async fn review_deal(
             withdrawal.map(|step| (step.index, Outcome::VersionConflict)),
         ),
     };
+    let (parties, acts) = (effects.ok().filter(|_| status == DealStatus::Open)).unwrap_or_default();
     let mut review = DealReview {
         deal_id,
         status,
         deadline_ms: deal.deadline_ms,
         period,
         legs: Vec::new(),
-        parties: match (status, effects) {
-            (DealStatus::Open, Ok(effects)) => list_parties(deal, &effects),
-            _ => Vec::new(),
-        },
+        parties,
+        acts,
         is_secured: status == DealStatus::Open,
         unlocked_accounts: BTreeSet::new(),
         obstacle: rejection.map(|(index, outcome)| Obstacle::new(deal, index, outcome)),

@@ -63,7 +63,11 @@ pub async fn plan_signing(
     }
     let mut legs = list_leg_requests(&file.registry_id, deal, account, &key);
     legs.retain(|(leg_index, _)| may_sign(&review, file, *leg_index, &key));
-    if legs.is_empty() {
+    if legs.is_empty() && deal.legs[0].has_acts() {
+        return Err(RefusedDeal(format!(
+            "key {key} is not both in the registrar's appointment and a delegate with `order`"
+        )));
+    } else if legs.is_empty() {
         return Err(RefusedDeal(format!(
             "key {key} is neither the key of account {account} nor that of a delegate that may sign one of its legs"
         )));

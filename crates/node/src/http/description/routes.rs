@@ -77,6 +77,7 @@ pub fn build_description() -> Value {
     add_write_routes(&mut document);
     add_checkpoint_routes(&mut document);
     add_state_proof_routes(&mut document);
+    add_registrar_routes(&mut document);
     add_block_proof_routes(&mut document);
     add_record_routes(&mut document);
     add_listing_routes(&mut document);
@@ -124,6 +125,16 @@ fn add_checkpoint_routes(document: &mut Document) {
         .with_query::<WaitQuery>()
         .with_response::<Checkpoint>(200, "A checkpoint");
     document.add_route("GET /v1/checkpoints/stream", "streamCheckpoints", "The newest checkpoint and each later one in the order of signing, as server-sent events").with_event_stream("Events whose id is the period and whose data is the checkpoint").without_errors();
+}
+
+fn add_registrar_routes(document: &mut Document) {
+    document.add_route("GET /v1/registrar", "getRegistrarProof", "A proof of the registrar's appointment, or that there is none")
+        .with_query::<ProofQuery>()
+        .with_response::<vidalia_types::SystemProof>(200, "A proof");
+    document.add_route("GET /v1/accounts/{id}/rekey", "getRekeyProof", "A proof of the registrar's pending change of an account's keys, or of none")
+        .with_proof::<AccountId, vidalia_types::SystemProof>("A proof");
+    document.add_route("GET /v1/receipts/{id}/hold", "getHoldProof", "A proof of the registrar's hold on a receipt, or that there is none")
+        .with_proof::<ReceiptId, vidalia_types::SystemProof>("A proof");
 }
 
 fn add_state_proof_routes(document: &mut Document) {

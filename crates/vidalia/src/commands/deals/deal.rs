@@ -154,7 +154,7 @@ pub async fn write_approval(
     .await
 }
 
-async fn save_draft(
+pub(super) async fn save_draft(
     client: &Client,
     file: &DealFile,
     path: &Path,

@@ -48,8 +48,8 @@ pub struct DelegateArguments {
 pub struct AddArguments {
     #[command(flatten)]
     delegate: DelegateArguments,
-    /// Any of transfer, pledge, release, enforce, split, cancel, issue, open-account, and confirm
-    /// for a leg without operations
+    /// Any of transfer, pledge, release, enforce, split, cancel, issue, open-account, confirm for a
+    /// leg without operations, and order for an act of the registrar
     #[arg(long, value_name = "NAME", value_delimiter = ',', required = true)]
     operations: Vec<Permission>,
     /// Delegates, this one included, that must sign; above 1, they sign a deal
@@ -209,7 +209,7 @@ async fn list_delegates(arguments: AccountArguments, output: Output) -> CommandR
         lines.extend(is_required.then(|| format!("{kind} to it need its consent")));
     }
     lines.extend((authority.inherited_locks).map(|_| {
-        "it has locks, or many withdrawals, from before its last change of keys".to_owned()
+        "it has locks, or many withdrawals, from before its last change of keys, or the registrar is about to replace its keys".to_owned()
     }));
     output.print_result(&json!(authority), lines.join("\n"));
     Ok(ExitStatus::Success)

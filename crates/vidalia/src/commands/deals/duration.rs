@@ -1,4 +1,4 @@
-//! The value of `--valid-for`.
+//! The values of `--valid-for` and `--delay`.
 
 use std::time::Duration;
 
@@ -20,6 +20,21 @@ pub fn parse_duration(text: &str) -> Result<Duration, &'static str> {
     .or_else(parse_span)
     .filter(|duration| duration.as_millis() > 0)
     .ok_or("expected a positive duration such as 90s, 30m, 2h or 7d")
+}
+
+/// Returns `duration_ms` in the largest unit that divides it.
+pub fn format_duration(duration_ms: u64) -> String {
+    let units = [
+        (86_400_000, "d"),
+        (3_600_000, "h"),
+        (60_000, "m"),
+        (1_000, "s"),
+    ];
+    let unit = units
+        .into_iter()
+        .find(|unit| duration_ms.is_multiple_of(unit.0));
+    let (unit_ms, name) = unit.unwrap_or((1, "ms"));
+    format!("{}{name}", duration_ms / unit_ms)
 }
 
 #[cfg(test)]

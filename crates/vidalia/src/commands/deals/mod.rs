@@ -1,6 +1,7 @@
-//! `deal`, `delegate` and `consent`.
+//! `deal`, `delegate`, `consent` and `registrar`.
 
 pub mod deal;
 pub mod delegate;
-mod duration;
+pub mod duration;
+pub mod registrar;
 mod text;

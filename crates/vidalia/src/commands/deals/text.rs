@@ -1,9 +1,12 @@
 //! The review of a deal, for people.
 
 use vidalia_cli::output::get_variant_name;
-use vidalia_types::{AccountId, format_quantity};
-use vidalia_workflows::deals::{DealReview, DealStatus, Effect, LegStanding, Right};
+use vidalia_types::{AccountId, LEDGER_ACCOUNT, format_quantity};
+use vidalia_workflows::deals::{
+    ActReview, DealReview, DealStatus, Effect, LegStanding, Right, describe_action,
+};
 
+use super::duration::format_duration;
 use crate::commands::documents::text::{Describe, format_time};
 
 fn describe_effect(effect: &Effect, is_given: bool) -> String {
@@ -37,6 +40,26 @@ fn describe_effect(effect: &Effect, is_given: bool) -> String {
         (true, None) => format!("cancels {subject}"),
         (false, _) => format!("gets {subject} from {}", effect.from.to_checksummed()),
     }
+}
+
+fn describe_act(act: &ActReview) -> String {
+    let mut line = describe_action(act.action);
+    line.extend((act.delay_ms).map(|delay_ms| format!(" after {}", format_duration(delay_ms))));
+    if let Some(receipt) = act.receipt {
+        line += &format!(
+            ": {} of {} at site {}, of holder {}",
+            format_quantity(receipt.quantity, receipt.unit),
+            receipt.commodity.get_name(),
+            receipt.site,
+            receipt.holder.to_checksummed()
+        );
+        line.extend(receipt.pledgee.map(|pledgee| match pledgee {
+            LEDGER_ACCOUNT => ", LOCKED for a deal that this ends".to_owned(),
+            _ => format!(", PLEDGED to {}", pledgee.to_checksummed()),
+        }));
+        line.extend(act.is_held.then_some(", on hold"));
+    }
+    line
 }
 
 fn describe_status(review: &DealReview) -> String {
@@ -80,6 +103,7 @@ impl Describe for DealReview {
                 text += &format!(" [{}{note}]", get_variant_name(&leg.standing));
             }
         }
+        text.extend((self.acts.iter()).map(|act| format!("\n  {}", describe_act(act))));
         for party in &self.parties {
             text += &format!("\naccount {}", party.checksummed_account);
             for (effects, is_given, verb) in

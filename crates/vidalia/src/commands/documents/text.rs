@@ -8,7 +8,9 @@ use serde_json::json;
 use vidalia_book::parse_terms;
 use vidalia_cli::output::{Output, get_variant_name};
 use vidalia_client::get_unix_ms;
-use vidalia_types::{AccountId, LEDGER_ACCOUNT, Outcome, Period, format_quantity, queries::Change};
+use vidalia_types::{
+    AccountId, ChangeKind, LEDGER_ACCOUNT, Outcome, Period, format_quantity, queries::Change,
+};
 use vidalia_workflows::{
     document_reports::{
         AccountReport, BlockReport, CheckpointReport, DocumentContent, DocumentReport,
@@ -46,7 +48,7 @@ pub fn format_time(timestamp_ms: u64) -> String {
     )
 }
 
-pub fn describe_change(change: &Change) -> String {
+fn describe_change(change: &Change) -> String {
     let name = (change.cause).map_or_else(
         || get_variant_name(&change.kind),
         |cause| get_variant_name(&cause),
@@ -54,7 +56,8 @@ pub fn describe_change(change: &Change) -> String {
     let mut line = format!("{}  {name:<12}", format_time(change.timestamp_ms));
     line.extend(change.receipt.map(|id| format!(" receipt {id}")));
     for (role, account) in [
-        ("by", Some(change.signer)),
+        ("of", change.owner),
+        ("by", Some(change.signer).filter(|_| change.order.is_none())),
         ("to", change.holder),
         ("pledgee", change.pledgee),
         ("account", change.account),
@@ -71,7 +74,19 @@ pub fn describe_change(change: &Change) -> String {
             .deal
             .map(|id| format!(" in deal {:.16}", id.to_string())),
     );
+    line.extend((change.order).map(|hash| format!(" by the registrar under order {hash}")));
+    line.extend((change.due_ms).map(|due_ms| format!(", due {}", format_time(due_ms))));
+    line.extend((change.key).map(|key| format!(" with key {:.16}", key.to_string())));
     line
+}
+
+/// Returns a line for each of `changes`, but only one for the two of a hold or of its end.
+pub fn describe_changes(changes: &[Change]) -> impl Iterator<Item = String> {
+    let is_auxiliary = |change: &Change| {
+        change.order.is_some()
+            && (change.kind == ChangeKind::Release || change.pledgee == Some(LEDGER_ACCOUNT))
+    };
+    (changes.iter().filter(move |change| !is_auxiliary(change))).map(describe_change)
 }
 
 fn describe_period(period: Period) -> String {
@@ -92,18 +107,25 @@ impl<T: Describe> Describe for CheckpointReport<T> {
 impl Describe for ReceiptReport<'_> {
     fn describe(&self) -> String {
         let receipt = self.receipt;
+        let holder = match (receipt.holder, receipt.pledgee) {
+            (LEDGER_ACCOUNT, None) => "none: the registrar has voided it".to_owned(),
+            (LEDGER_ACCOUNT, _) => "none: the registrar holds it".to_owned(),
+            (id, _) => format!("account {id}"),
+        };
         let pledgee = match receipt.pledgee {
+            Some(_) if receipt.holder == LEDGER_ACCOUNT => {
+                format!("see `vidalia registrar show --receipt {}`", receipt.id)
+            }
             None => "none".to_owned(),
             Some(LEDGER_ACCOUNT) => "the ledger: the holder has locked it for a deal".to_owned(),
             Some(id) => format!("account {id}"),
         };
         format!(
-            "receipt   {} ({}, version {})\nholder    account {}\npledgee   {pledgee}\n\
+            "receipt   {} ({}, version {})\nholder    {holder}\npledgee   {pledgee}\n\
              quantity  {} of {} at site {}",
             receipt.id,
             get_variant_name(&receipt.status),
             receipt.version,
-            receipt.holder,
             format_quantity(receipt.quantity, receipt.unit),
             receipt.commodity.get_name(),
             receipt.site,
@@ -115,11 +137,7 @@ impl Describe for TitleReport<'_> {
     fn describe(&self) -> String {
         let (origin, record) = (get_variant_name(&self.origin), self.record.describe());
         let mut text = format!("all changes, proved from {origin} on:\n");
-        for change in self.changes {
-            let key = self.request_keys.get(&change.request_id);
-            let key = key.map(|key| format!(" with key {:.16}", key.to_string()));
-            text += &format!("{}{}\n", describe_change(change), key.unwrap_or_default());
-        }
+        text.extend(describe_changes(self.changes).map(|line| line + "\n"));
         text + &match self.at_ms {
             Some(time_ms) => format!("at {}:\n{record}", format_time(time_ms)),
             None => format!(
@@ -147,7 +165,7 @@ impl Describe for RequestReport<'_> {
         if self.changes.is_empty() {
             text += &format!("\n{}", json!(self.body));
         }
-        text.extend((self.changes.iter()).map(|change| format!("\n{}", describe_change(change))));
+        text.extend(describe_changes(&self.changes).map(|line| format!("\n{line}")));
         text
     }
 }
@@ -182,6 +200,13 @@ impl Describe for SiteReport<'_> {
     }
 }
 
+fn format_party(id: AccountId) -> String {
+    match id {
+        LEDGER_ACCOUNT => "the ledger".to_owned(),
+        _ => id.to_checksummed(),
+    }
+}
+
 fn format_row([id, commodity, quantity, holder, pledgee, number]: [&str; 6]) -> String {
     format!("{id:>9}  {commodity:<9} {quantity:>15}  {holder:<14} {pledgee:<14} {number}")
 }
@@ -207,8 +232,8 @@ impl Describe for ListedReceipt<'_> {
             &receipt.id.to_string(),
             &receipt.commodity.get_name(),
             &format_quantity(receipt.quantity, receipt.unit),
-            &receipt.holder.to_checksummed(),
-            &(receipt.pledgee).map_or("-".to_owned(), AccountId::to_checksummed),
+            &format_party(receipt.holder),
+            &(receipt.pledgee).map_or("-".to_owned(), format_party),
             &(fields.get("receipt_number"))
                 .map_or("-".to_owned(), |number| number.escape_debug().to_string()),
         ]);

@@ -1,15 +1,17 @@
 //! The arguments that describe a change.
 
-use std::path::PathBuf;
+use std::{collections::BTreeSet, path::PathBuf, time::Duration};
 
 use anyhow::Result;
 use vidalia_governance::Change;
 use vidalia_system::files::read_json;
 use vidalia_types::{
-    OperatorId, ParameterOverride, ProtocolVersion, PublicKey, Signature, SiteId, SiteLimits,
+    AccountId, Appointment, OperatorId, ParameterOverride, ProtocolVersion, PublicKey, Signature,
+    SiteId, SiteLimits,
 };
 
 use super::identities::read_signed_identities;
+use crate::commands::deals::duration::parse_duration;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum ChangeArguments {
@@ -71,6 +73,23 @@ pub enum ChangeArguments {
         #[arg(long, value_name = "HEX")]
         recovery_key: Option<PublicKey>,
     },
+    /// Appoint the registrar, or replace it; cancels the pending acts of the current one
+    Registrar {
+        /// The registrar's account
+        #[arg(long, value_name = "ACCOUNT")]
+        account: AccountId,
+        /// Public keys of up to 16 officers, each a delegate of that account with the operation `order`
+        #[arg(long, value_name = "HEX", required = true, value_delimiter = ',', num_args = 1..)]
+        keys: Vec<PublicKey>,
+        /// Officers who must sign each act, 2 to 4
+        #[arg(long, value_name = "N", default_value_t = 2)]
+        approvals: u8,
+        /// Time from the notice of a transfer, a voiding or a replacement of keys to its effect
+        #[arg(long, value_name = "DURATION", default_value = "14d", value_parser = parse_duration)]
+        delay: Duration,
+    },
+    /// Dismiss the registrar, cancel its pending acts and lift its holds
+    DismissRegistrar,
     /// Reshare the group key among the same operators, or restart the running ceremony
     Refresh,
     /// Change a parameter from the next epoch; starts a resharing
@@ -132,6 +151,18 @@ impl ChangeArguments {
                 key,
                 recovery_key,
             },
+            Self::Registrar {
+                account,
+                keys,
+                approvals,
+                delay,
+            } => Change::Registrar(Some(Appointment {
+                account,
+                keys: Vec::from_iter(BTreeSet::from_iter(keys)),
+                approvals,
+                delay_ms: u64::try_from(delay.as_millis()).unwrap_or(u64::MAX),
+            })),
+            Self::DismissRegistrar => Change::Registrar(None),
             Self::Refresh => Change::Refresh,
             Self::Parameter { assignment } => Change::Parameter(assignment),
             Self::ProtocolVersion { version } => Change::ProtocolVersion(version),

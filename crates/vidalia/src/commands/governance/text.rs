@@ -78,6 +78,12 @@ fn format_change(change: &Change) -> Vec<String> {
                 "the recovery key {key}"
             ))
         )],
+        Change::Registrar(Some(appointment)) => {
+            let keys = appointment.keys.iter().map(|key| format!("  key {key}"));
+            let text = crate::commands::deals::registrar::describe_appointment(appointment);
+            Vec::from_iter([format!("appoint {text}")].into_iter().chain(keys))
+        }
+        Change::Registrar(None) => vec!["dismiss the registrar and lift its holds".to_owned()],
         Change::Refresh => vec!["reshare the group key".to_owned()],
         Change::Parameter(change) => vec![format!("set {}={}", change.name, change.value)],
         Change::ProtocolVersion(version) => vec![format!("activate protocol version {version}")],

@@ -23,7 +23,7 @@ use vidalia_workflows::{
 use crate::commands::{
     documents::{
         files::{check_state_proof, write_compact_json},
-        text::{Describe, describe_change, format_time},
+        text::{Describe, describe_changes, format_time},
     },
     registry::RegistryArguments,
     request_proof_file::save_request_proof,
@@ -132,7 +132,7 @@ pub async fn show_changes(arguments: ChangesArguments, output: Output) -> Comman
     };
     let feed = fetch_changes(&client, start, filter, arguments.limit as usize).await?;
     let (page, period) = (&feed.page, feed.cursor_period);
-    let mut lines = Vec::from_iter(page.changes.iter().map(describe_change));
+    let mut lines = Vec::from_iter(describe_changes(&page.changes));
     let mut continuation = format!(
         "{}: --cursor {}",
         if page.has_more {
