@@ -1,4 +1,4 @@
-"""Deals, locks and delegates of real operators, as the verifiers of release 0.2.0 see them."""
+"""Deals, locks and the registrar of real operators, as verifiers of release 0.2.0 see them."""
 
 import json
 import os
@@ -14,7 +14,8 @@ from devnet import Devnet, start_devnet
 from previous_release import extract_release_packages, run_release_javascript, run_release_python
 from programs import JsonObject, run_json_command
 
-SELLER, BUYER, BANK, OTHER_BANK, SPONSORED = 1, 2, 3, 4, 5
+SELLER, BUYER, BANK, OTHER_BANK, SPONSORED, REGISTRAR = 1, 2, 3, 4, 5, 6
+HELD_RECEIPT, VOID_RECEIPT, SPLIT_RECEIPT = 901, 801, 501
 LEDGER_ACCOUNT = 2**32 - 2
 ACCOUNTS = [SELLER, BUYER, BANK, OTHER_BANK]
 Parties = tuple[int, int | None]
@@ -108,6 +109,62 @@ def finance_receipts(season: Season) -> None:
     season.record_parties(season.commit_deal([SELLER, OTHER_BANK], *draft), {sold: (BUYER, None)})
 
 
+def appoint_registrar(season: Season) -> None:
+    devnet, keys = season.devnet, []
+    for name in ["first.key", "second.key"]:
+        path = season.directory / name
+        keys.append(run_json_command(devnet.binary, "keygen", "--output", path, "--json"))
+        devnet.run_as_account(
+            REGISTRAR, "delegate", "add", "--delegate-key", path, "--operations=order"
+        )
+    key_list = ",".join(key["public_key"] for key in keys)
+    arguments = ["registrar", f"--account={REGISTRAR}", f"--keys={key_list}", "--delay=2s"]
+    for index, verb in enumerate(["propose", "approve", "approve"]):
+        options = ["--json", "--config", devnet.directory / f"operator-{index}" / "config.toml"]
+        arguments = [
+            run_json_command(devnet.binary, "governance", verb, *options, *arguments)["id"]
+        ]
+
+
+def commit_act(season: Season, *act: object) -> JsonObject:
+    path = season.directory / f"deal-{len(list(season.directory.glob('deal-*')))}.json"
+    season.run_read("registrar", *act, "--order-hash", "ab" * 32, "--output", path)
+    for name in ["first.key", "second.key"]:
+        season.run_read("deal", "sign", path, "--key", season.directory / name)
+    return season.run_read("deal", "submit", path)
+
+
+def wait_for_cause(season: Season, receipt: int, cause: str, parties: Parties) -> None:
+    """Records `parties` at the last change of `receipt`, once that has `cause`."""
+    deadline = time.monotonic() + 60
+    while (change := season.run_read("title", "--receipt", receipt)["changes"][-1]).get(
+        "cause"
+    ) != cause:
+        assert time.monotonic() < deadline, f"expected {cause} of receipt {receipt}"
+    season.records[receipt].append((change["timestamp_ms"], parties))
+
+
+def repair_receipts(season: Season) -> None:
+    """Holds, a lift, a transfer and a voiding, of receipts that are pledged or locked."""
+    held = (LEDGER_ACCOUNT, LEDGER_ACCOUNT)
+    for receipt in [701, HELD_RECEIPT]:
+        write = season.devnet.run_as_account(SELLER, "pledge", "--receipt", receipt, f"--to={BANK}")
+        season.record_parties(write, {receipt: (SELLER, BANK)})
+    write = commit_act(season, "hold", f"--receipt=701,{HELD_RECEIPT}")
+    season.record_parties(write, {701: held, HELD_RECEIPT: held})
+    season.record_parties(commit_act(season, "lift", "--receipt=701"), {701: (SELLER, BANK)})
+    write = commit_act(season, "transfer", "--receipt=701", f"--to={BUYER}")
+    season.record_parties(write, {701: held})
+    _, signing = season.sign_deal([SELLER], "--lock=1", f"1: transfer {VOID_RECEIPT} 2")
+    season.record_parties(signing["lock"], {VOID_RECEIPT: (SELLER, LEDGER_ACCOUNT)})
+    season.record_parties(
+        commit_act(season, "void", "--receipt", VOID_RECEIPT), {VOID_RECEIPT: held}
+    )
+    commit_act(season, "rekey", "--account", BUYER, "--new-key", season.directory / "new.key")
+    wait_for_cause(season, 701, "restored_pledge", (BUYER, BANK))
+    wait_for_cause(season, VOID_RECEIPT, "void", (LEDGER_ACCOUNT, None))
+
+
 @pytest.fixture(scope="module")
 def season(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Season]:
     directory = tmp_path_factory.mktemp("deals")
@@ -124,10 +181,9 @@ def season(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Season]:
         season.sign_deal([SPONSORED], "--lock=5", "--confirmer=1", "5: release 601")
         run_json_command(devnet.binary, "keygen", "--output", directory / "new.key", "--json")
         devnet.run_as_account(SPONSORED, "rotate-key", "--new-key", directory / "new.key")
-        deadline = time.monotonic() + 60
-        while len(changes := season.run_read("title", "--receipt=401")["changes"]) < 2:
-            assert time.monotonic() < deadline, "expected the end of the lock of receipt 401"
-        season.records[401].append((changes[1]["timestamp_ms"], (SELLER, None)))
+        appoint_registrar(season)
+        repair_receipts(season)
+        wait_for_cause(season, 401, "unlock", (SELLER, None))
         yield season
 
 
@@ -238,7 +294,7 @@ def test_read_deals_in_deployed_command_line(season: Season, tmp_path: Path) -> 
             == 0
         )
         for bank in [BANK, OTHER_BANK]:
-            is_collateral = receipt != 501 and records[-1][1][1] == bank
+            is_collateral = receipt != SPLIT_RECEIPT and records[-1][1][1] == bank
             status, _ = run_release("collateral", registry, "--pledgee", bank, "--receipt", receipt)
             assert status == (0 if is_collateral else 1)
     for time_ms, receipt, *pair in season.list_claims():

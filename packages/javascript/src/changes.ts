@@ -3,7 +3,7 @@
 import { hexToBytes } from "@noble/hashes/utils.js";
 
 import { type Codec, TEXT, U16, U32, U64, type ValueOf, defineEnum, defineList } from "./codec.js";
-import { HASH, type Receipt, UNIT } from "./formats.js";
+import { HASH, PUBLIC_KEY, type Receipt, UNIT } from "./formats.js";
 import type { ExecutedRequest } from "./history-formats.js";
 import { getField } from "./json.js";
 import type { Operation, VersionedReceipt } from "./requests.js";
@@ -45,6 +45,10 @@ const OPTIONAL_FIELDS = {
   deal: HASH,
   cause: TEXT,
   reference: TEXT,
+  key: PUBLIC_KEY,
+  order: HASH,
+  owner: U32,
+  due_ms: U64,
 };
 type ValuesOf<F> = { readonly [Name in keyof F]: ValueOf<F[Name]> };
 
@@ -68,17 +72,43 @@ export function getFirstCursor(height: bigint): bigint {
 const HEADERS = [["03"], ["040301"], ["0401", "lock"], ["0402", "unlock"]] as const;
 const SITE_KEYS_PREFIX = "0404";
 const REFERENCE_PREFIX = "08";
+const ORDER_PREFIX = "0405";
+const ORDER_STEPS = [
+  "hold",
+  "transfer_notice",
+  "void_notice",
+  "rekey_notice",
+  "lift",
+  "ordered_transfer",
+  "void",
+  "restored_pledge",
+  "rekey",
+  "rekey_cancellation",
+] as const;
+const DERIVED_KEY = "00".repeat(32);
+
+/** Reads the step, the order, the owner and the due time of an encoded `OrderCause`. */
+function readOrderCause(hex: string): Pick<Change, "cause" | "order" | "owner" | "due_ms"> {
+  const view = new DataView(hexToBytes(hex).buffer);
+  return {
+    cause: ORDER_STEPS[view.getUint8(0)] ?? "other",
+    order: hex.slice(2, 66),
+    owner: view.getUint32(33, true),
+    ...(view.getUint8(49) === 1 && { due_ms: view.getBigUint64(50, true) }),
+  };
+}
 
 /** Returns what the first of `operations` says about all changes of its request. */
 function readHeader([first]: readonly Operation[]): Pick<Change, "deal" | "cause"> {
   const payload = first && "governance" in first ? first.governance : "";
+  if (payload.startsWith(ORDER_PREFIX)) return readOrderCause(payload.slice(ORDER_PREFIX.length));
   const [prefix, cause] = HEADERS.find(([start]) => payload.startsWith(start)) ?? [];
   if (prefix) return { deal: payload.slice(prefix.length), ...(cause && { cause }) };
   return payload.startsWith(SITE_KEYS_PREFIX) ? { cause: "site_keys" } : {};
 }
 
 /** Returns the changes that `request` made, each with the first cursor of its block. */
-export function listChanges({ body, result, block }: ExecutedRequest): Change[] {
+export function listChanges({ key, body, result, block }: ExecutedRequest): Change[] {
   if (result.outcome !== "committed" || !("account" in body.signer)) return [];
   const [signer, { height, timestamp_ms }] = [body.signer.account, block];
   const common = {
@@ -87,6 +117,7 @@ export function listChanges({ body, result, block }: ExecutedRequest): Change[] 
     timestamp_ms,
     request_id: result.request_id,
     signer,
+    ...(key !== DERIVED_KEY && { key }),
     ...readHeader(body.operations),
   };
   let loan = {};

@@ -74,7 +74,13 @@ import {
   prepareRequest,
 } from "./requests.js";
 import { type PageResult, type ProofRequest, submitPage } from "./submission.js";
-import { SYSTEM_KEY, SYSTEM_PROOF, type SystemKey, type SystemProof } from "./system-table.js";
+import {
+  SYSTEM_KEY,
+  SYSTEM_PROOF,
+  type SystemKey,
+  type SystemProof,
+  buildSystemPath,
+} from "./system-table.js";
 import type { Title } from "./title.js";
 import {
   type AccountTracker,
@@ -362,9 +368,7 @@ export class Client {
   ): Promise<SystemProof> {
     const checked = SYSTEM_KEY.parseValue(key, "key");
     return this.#exchangeForProof(
-      "deal" in checked
-        ? `/v1/deals/${checked.deal}/proof`
-        : `/v1/accounts/${checked.authority}/authority`,
+      buildSystemPath(checked),
       SYSTEM_PROOF,
       (candidate, period) => this.verifier.verifySystemProof(candidate, key, { period }),
       options,

@@ -31,9 +31,9 @@ import {
   REQUEST_NAMESPACE,
   prepareRequest,
 } from "./requests.js";
-import { CONSENT, DELEGATE } from "./system-table.js";
+import { ACT, CONSENT, DELEGATE } from "./system-table.js";
 
-/** The pledgee of a receipt that its holder has locked. No account has this id. */
+/** The pledgee of a receipt that its holder has locked, and the holder of one on hold. */
 export const LEDGER_ACCOUNT = 0xfffffffe;
 /** The expiry of every leg and derived request. */
 const INNER_EXPIRY_MS = 253_370_764_800_000n;
@@ -69,6 +69,7 @@ const EXTENSION = defineUnion({
   reference: TEXT,
   transfer_part: PART,
   pledge_part: PART,
+  act: ACT,
 });
 
 export type Deal = ValueOf<typeof DEAL>;

@@ -48,7 +48,7 @@ function defineArray<T>(codec: Codec<T>, length: number): Codec<readonly T[]> {
   };
 }
 
-const EXECUTED_REQUEST = defineStruct({
+export const EXECUTED_REQUEST = defineStruct({
   key: PUBLIC_KEY,
   body: REQUEST_BODY,
   result: REQUEST_RESULT,

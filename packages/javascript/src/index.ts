@@ -81,6 +81,7 @@ export {
   type VersionedReceipt,
 } from "./requests.js";
 export {
+  type Act,
   type SystemKey,
   type SystemProof,
   type SystemRecord,

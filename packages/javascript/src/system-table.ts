@@ -1,4 +1,4 @@
-/** Proofs of an account's delegates and consent, and of the locks of a deal. */
+/** Proofs of an account's delegates and consent, of the locks of a deal, and of the registrar. */
 
 import {
   BOOLEAN,
@@ -32,6 +32,7 @@ export const DELEGATE = defineStruct({
       "issue",
       "open_account",
       "confirm",
+      "order",
     ]),
   ),
   approvals: U8,
@@ -46,6 +47,18 @@ const LOCK = defineStruct({
   pledged_receipts: defineList(U64),
   is_inherited: BOOLEAN,
 });
+const NEW_KEYS = { key: PUBLIC_KEY, recovery_key: defineOption(PUBLIC_KEY) };
+export const ACT = defineStruct({
+  order: HASH,
+  action: defineUnion({
+    hold: U64,
+    lift: U64,
+    transfer: defineStruct({ receipt: U64, to: U32 }),
+    void: U64,
+    rekey: defineStruct({ account: U32, ...NEW_KEYS }),
+    cancel_rekey: U32,
+  }),
+});
 const RECORD = defineUnion({
   authority: defineStruct({
     account: U32,
@@ -58,8 +71,30 @@ const RECORD = defineUnion({
     deadline_ms: U64,
     state: defineUnion({ locked: defineList(LOCK), withdrawn: U32, committed: U32 }),
   }),
+  registrar: defineStruct({
+    account: U32,
+    keys: defineList(PUBLIC_KEY),
+    approvals: U8,
+    delay_ms: U64,
+  }),
+  rekey: defineStruct({ account: U32, order: HASH, ...NEW_KEYS, due_ms: U64 }),
+  hold: defineStruct({
+    receipt: U64,
+    order: HASH,
+    holder: U32,
+    pledgee: defineOption(U32),
+    disposal: defineOption(
+      defineStruct({ kind: defineEnum(["lift", "transfer", "void"]), to: U32, due_ms: U64 }),
+    ),
+  }),
 });
-export const SYSTEM_KEY = defineUnion({ authority: U32, deal: HASH });
+export const SYSTEM_KEY = defineUnion({
+  authority: U32,
+  deal: HASH,
+  registrar: defineStruct({}),
+  rekey: U32,
+  hold: U64,
+});
 const LEAF = defineStruct({ record: RECORD, next_key: SYSTEM_KEY });
 export const SYSTEM_PROOF = defineStruct({
   ...SIGNED_STATE,
@@ -68,18 +103,34 @@ export const SYSTEM_PROOF = defineStruct({
   ),
 });
 
+export type Act = ValueOf<typeof ACT>;
 export type SystemKey = ValueOf<typeof SYSTEM_KEY>;
 export type SystemRecord = ValueOf<typeof RECORD>;
 export type SystemProof = ValueOf<typeof SYSTEM_PROOF>;
 
 /** Returns a string that sorts as `key` does. */
 function formatKey(key: SystemKey): string {
-  return "authority" in key ? `0${String(key.authority).padStart(10, "0")}` : `1${key.deal}`;
+  const padId = (id: number | bigint) => String(id).padStart(20, "0");
+  if ("authority" in key) return `0${padId(key.authority)}`;
+  if ("deal" in key) return `1${key.deal}`;
+  if ("registrar" in key) return "2";
+  return "rekey" in key ? `3${padId(key.rekey)}` : `4${padId(key.hold)}`;
+}
+
+/** Returns the route that proves the record of `key`. */
+export function buildSystemPath(key: SystemKey): string {
+  if ("authority" in key) return `/v1/accounts/${key.authority}/authority`;
+  if ("deal" in key) return `/v1/deals/${key.deal}/proof`;
+  if ("registrar" in key) return "/v1/registrar";
+  return "rekey" in key ? `/v1/accounts/${key.rekey}/rekey` : `/v1/receipts/${key.hold}/hold`;
 }
 
 function formatRecordKey(record: SystemRecord): string {
+  if ("authority" in record) return formatKey({ authority: record.authority.account });
+  if ("deal" in record) return formatKey({ deal: record.deal.id });
+  if ("registrar" in record) return formatKey({ registrar: {} });
   return formatKey(
-    "authority" in record ? { authority: record.authority.account } : { deal: record.deal.id },
+    "rekey" in record ? { rekey: record.rekey.account } : { hold: record.hold.receipt },
   );
 }
 

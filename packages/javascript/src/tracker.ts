@@ -164,7 +164,9 @@ export class AccountTracker {
   /** Returns whether `change` concerns the account. */
   #applyChange(change: Change): boolean {
     const { receipt: id, signer } = change;
-    const isNamed = [signer, change.holder, change.pledgee, change.account].includes(this.account);
+    const isNamed = [signer, change.holder, change.pledgee, change.account, change.owner].includes(
+      this.account,
+    );
     if (id === undefined) return isNamed;
     const known = this.receipts.get(id);
     if (!known && !isNamed) return false;

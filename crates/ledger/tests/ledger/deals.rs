@@ -113,7 +113,7 @@ impl Harness {
     }
 
     /// Executes a restart block at `now_ms` that excludes `periods`.
-    fn declare_restart(&mut self, periods: std::ops::Range<Period>) {
+    pub fn declare_restart(&mut self, periods: std::ops::Range<Period>) {
         let position = self.ledger.get_position();
         let document = RestartDocument {
             number: 1,

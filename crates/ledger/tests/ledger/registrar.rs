@@ -291,3 +291,19 @@ fn act_after_one_officer_has_used_up_the_withdrawals_of_delegates() {
         Committed
     );
 }
+
+#[test]
+fn cancel_pending_acts_at_a_restart_whose_lost_blocks_may_have_cancelled_them() {
+    let mut harness = start_registry(16);
+    assert_eq!(
+        harness.submit_acts(&[build_ordered_transfer(1, 2), build_rekey(3)]),
+        Committed
+    );
+    let first = Period::from_timestamp(harness.now_ms).get_next();
+    harness.now_ms += 2 * DELAY_MS;
+    harness.declare_restart(first..Period::from_timestamp(harness.now_ms));
+    assert_eq!(
+        (harness.get_parties(1), harness.get_keys(3)),
+        (HELD, (derive_key(3), None))
+    );
+}

@@ -14,6 +14,7 @@ mod field_cases;
 mod history_cases;
 mod leaf_proofs;
 mod points;
+mod registrar;
 mod requests;
 mod suite;
 
@@ -148,6 +149,10 @@ fn match_committed_vectors() {
         (
             "committee.json",
             format!("{:#}\n", committee::build_committee_vectors()),
+        ),
+        (
+            "registrar.json",
+            format!("{}\n", registrar::build_registrar_vectors()),
         ),
         ("feeds.json", format!("[\n{}\n]\n", feeds.join(",\n"))),
     ] {

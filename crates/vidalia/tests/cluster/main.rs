@@ -40,6 +40,7 @@ mod proofs;
 mod read_latency;
 mod rebuild;
 mod recovery;
+mod registrar;
 mod registry_files;
 mod reruns;
 mod runbook;

@@ -61,6 +61,7 @@ from vidalia.operations import (
     VersionedReceipt,
 )
 from vidalia.portfolio import Holding, list_collateral, list_holdings
+from vidalia.registrar import Appointment, Hold, Rekey, build_act
 from vidalia.signing import (
     AccountKey,
     AccountSigner,
@@ -68,7 +69,16 @@ from vidalia.signing import (
     SignedRequest,
     UnknownOutcomeError,
 )
-from vidalia.system_table import Authority, Consent, DealRecord, Delegate, SystemProof
+from vidalia.system_table import (
+    REGISTRAR_KEY,
+    Authority,
+    Consent,
+    DealRecord,
+    Delegate,
+    SystemProof,
+    build_hold_key,
+    build_rekey_key,
+)
 from vidalia.title import Title
 from vidalia.tracker import (
     AccountTracker,
@@ -84,12 +94,14 @@ __all__ = [
     "LEDGER_ACCOUNT",
     "MAX_BLOCK_AGE_MS",
     "MAX_CHECKPOINT_AGE_MS",
+    "REGISTRAR_KEY",
     "AccountKey",
     "AccountProof",
     "AccountSigner",
     "AccountTracker",
     "AccountUpdate",
     "Acknowledgment",
+    "Appointment",
     "Authority",
     "BatchProof",
     "BlockProof",
@@ -105,6 +117,7 @@ __all__ = [
     "Enforce",
     "ExecutedRequest",
     "Extension",
+    "Hold",
     "Holding",
     "Issue",
     "MissingProofError",
@@ -120,6 +133,7 @@ __all__ = [
     "Reconciliation",
     "RefusedError",
     "RejectedError",
+    "Rekey",
     "Release",
     "RequestLookup",
     "RequestProof",
@@ -143,10 +157,13 @@ __all__ = [
     "VerifyErrorCode",
     "VersionedReceipt",
     "VidaliaError",
+    "build_act",
     "build_consent",
     "build_delegate_addition",
     "build_delegate_removal",
+    "build_hold_key",
     "build_reference",
+    "build_rekey_key",
     "check_unencumbered",
     "format_account_id",
     "format_json",

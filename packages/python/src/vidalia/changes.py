@@ -1,6 +1,7 @@
 """Committed operations, from the feed or from a proved request, and their effect on a receipt."""
 
 import itertools
+import struct
 import typing
 from dataclasses import MISSING, dataclass, fields, replace
 from typing import Any, Literal
@@ -15,6 +16,19 @@ _ORDINAL_BITS = 20
 _HEADERS = [(b"\3", None), (b"\4\3\1", None), (b"\4\1", "lock"), (b"\4\2", "unlock")]
 """The bytes before the deal id in the header of a leg or a derived request, and its cause."""
 _SITE_KEYS_PREFIX = b"\4\4"
+_ORDER_PREFIX = b"\4\5"
+_ORDER_STEPS = (
+    "hold",
+    "transfer_notice",
+    "void_notice",
+    "rekey_notice",
+    "lift",
+    "ordered_transfer",
+    "void",
+    "restored_pledge",
+    "rekey",
+    "rekey_cancellation",
+)
 _REFERENCE_PREFIX = b"\x08"
 
 
@@ -52,8 +66,14 @@ class Change:
     terms_index: U32 | None = None
     deal: Bytes32 | None = None
     cause: Text | None = None
-    """`lock` or `unlock` for the steps of a lock, or `site_keys` for a quorum's change of keys."""
+    """`lock` or `unlock` for the steps of a lock, `site_keys`, or a step of the registrar."""
     reference: Text | None = None
+    key: Bytes32 | None = None
+    """The key that signed: the account's or a delegate's."""
+    order: Bytes32 | None = None
+    owner: U32 | None = None
+    """The account that the registrar's `order` concerns."""
+    due_ms: U64 | None = None
 
 
 _FIELD_CODECS = {
@@ -83,6 +103,10 @@ def get_first_cursor(height: int) -> int:
 
 def _read_header(payload: bytes) -> dict[str, object]:
     """Returns what the header of a leg or a derived request says about all of its changes."""
+    if payload.startswith(_ORDER_PREFIX):
+        step, order, owner, has_due_time = struct.unpack_from("<2xB32sI12x?", payload)
+        due_ms = int.from_bytes(payload[-8:], "little") if has_due_time else None
+        return {"cause": _ORDER_STEPS[step], "order": order, "owner": owner, "due_ms": due_ms}
     for prefix, cause in _HEADERS:
         if payload.startswith(prefix):
             return {"deal": payload.removeprefix(prefix), "cause": cause}
@@ -98,6 +122,7 @@ def list_changes(request: ExecutedRequest) -> list[Change]:
         return []
     changes, reference = [], None
     header: dict[str, object] = {}
+    key = request.key if any(request.key) else None
     for variant in request.body.operations:
         kind, operation = variant.name, variant.value
         if kind == "governance":
@@ -107,7 +132,7 @@ def list_changes(request: ExecutedRequest) -> list[Change]:
                 reference = operation[1 + 4 :].decode() or None
         if kind in ("governance", "after"):
             continue
-        values: dict[str, Any] = {"kind": kind, **header}
+        values: dict[str, Any] = {"kind": kind, "key": key, **header}
         if hasattr(operation, "receipt"):
             values.update(
                 receipt=operation.receipt.id, version=(operation.receipt.version + 1) % 2**32

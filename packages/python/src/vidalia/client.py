@@ -68,7 +68,7 @@ from vidalia.signing import (
     sign_request,
 )
 from vidalia.submission import OutageDetector, PageResult, ProofRequest, Submission
-from vidalia.system_table import SystemKey, SystemProof, encode_key
+from vidalia.system_table import SystemKey, SystemProof, build_system_path
 from vidalia.title import Title
 from vidalia.tracker import (
     AccountTracker,
@@ -368,13 +368,8 @@ class Client:
         min_period: int = 0,
         after: Acknowledgment | None = None,
     ) -> SystemProof:
-        """Like `fetch_proof`, for an account's delegates and consent, or the locks of a deal."""
-        encode_key(key)
-        path = (
-            f"/v1/deals/{key.hex()}/proof"
-            if isinstance(key, bytes)
-            else f"/v1/accounts/{key}/authority"
-        )
+        """Like `fetch_proof`, for an account's authority, a deal's locks or a registrar's record."""
+        path = build_system_path(key)
         verify_proof = partial(self.verifier.verify_system_proof, key=key)
         return self._reader.read_proof(ProofRoute(path), verify_proof, period, min_period, after)
 

@@ -30,7 +30,7 @@ from vidalia.signing import AccountSigner, compute_request_id, sign_request_id
 from vidalia.system_table import Consent, Delegate
 
 LEDGER_ACCOUNT = 0xFFFFFFFE
-"""The pledgee of a receipt that its holder has locked. No account has this id."""
+"""The pledgee of a receipt that its holder has locked, and the holder of one on hold."""
 _INNER_EXPIRY_MS = 253_370_764_800_000
 """The expiry of every leg and derived request."""
 _DEAL_FILE_VERSION = 1

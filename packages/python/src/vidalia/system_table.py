@@ -1,20 +1,21 @@
-"""Proofs of an account's delegates and consent, and of the locks of a deal."""
+"""Proofs of an account's delegates and consent, of the locks of a deal, and of the registrar."""
 
 from dataclasses import dataclass
 from typing import Annotated, Literal, TypeAlias
 
-from vidalia.codec import HASH_CODEC, U8, U32, U32_CODEC, U64, Boolean, Bytes32
+from vidalia.codec import U8, U32, U64, Boolean, Bytes32
 from vidalia.errors import VerifyError
 from vidalia.formats import MerklePath, SignedState, TreeHead
 from vidalia.history_formats import UnionCodec
-from vidalia.json_text import Variant
+from vidalia.json_text import Variant, format_json, parse_json
+from vidalia.registrar import Appointment, Hold, Rekey
 from vidalia.statement import check_path
 
 _SYSTEM_TABLE_INDEX = 4
 """The index of the table's head in the system tree."""
 
-SystemKey: TypeAlias = int | bytes
-"""An account, or the id of a deal."""
+SystemKey: TypeAlias = int | bytes | Variant
+"""An account, the id of a deal, `REGISTRAR_KEY`, or the key of a hold or a rekey."""
 Permission: TypeAlias = Literal[
     "transfer",
     "pledge",
@@ -25,7 +26,24 @@ Permission: TypeAlias = Literal[
     "issue",
     "open_account",
     "confirm",
+    "order",
 ]
+_ROUTES = {
+    "authority": "/v1/accounts/{}/authority",
+    "deal": "/v1/deals/{}/proof",
+    "registrar": "/v1/registrar",
+    "rekey": "/v1/accounts/{}/rekey",
+    "hold": "/v1/receipts/{}/hold",
+}
+
+
+@dataclass(frozen=True)
+class _NoFields:
+    pass
+
+
+REGISTRAR_KEY = Variant("registrar", _NoFields())
+SYSTEM_KEY_CODEC = UnionCodec(authority=U32, deal=Bytes32, registrar=_NoFields, rekey=U32, hold=U64)
 
 
 @dataclass(frozen=True)
@@ -84,15 +102,30 @@ class DealRecord:
     state: Annotated[Variant, UnionCodec(locked=tuple[DealLock, ...], withdrawn=U32, committed=U32)]
 
 
+SystemRecord: TypeAlias = Authority | DealRecord | Appointment | Rekey | Hold
+
+
 @dataclass(frozen=True)
 class SystemLeaf:
-    record: Annotated[Variant, UnionCodec(authority=Authority, deal=DealRecord)]
-    next_key: Annotated[Variant, UnionCodec(authority=U32, deal=Bytes32)]
+    record: Annotated[
+        Variant,
+        UnionCodec(
+            authority=Authority, deal=DealRecord, registrar=Appointment, rekey=Rekey, hold=Hold
+        ),
+    ]
+    next_key: Annotated[Variant, SYSTEM_KEY_CODEC]
 
     @property
     def key(self) -> SystemKey:
-        record: Authority | DealRecord = self.record.value
-        return record.account if isinstance(record, Authority) else record.id
+        record: SystemRecord = self.record.value
+        match record:
+            case Authority() | Rekey():
+                return Variant(self.record.name, record.account)
+            case DealRecord():
+                return record.id
+            case Hold():
+                return build_hold_key(record.receipt)
+        return REGISTRAR_KEY
 
 
 @dataclass(frozen=True)
@@ -108,18 +141,37 @@ class SystemInclusion:
 class SystemProof(SignedState):
     inclusion: SystemInclusion | None
 
-    def find_record(self, key: SystemKey) -> Authority | DealRecord | None:
+    def find_record(self, key: SystemKey) -> SystemRecord | None:
         """Returns the record of `key`, for which the proof was verified, if there is one."""
         leaf = self.inclusion.leaf if self.inclusion else None
-        return leaf.record.value if leaf and leaf.key == key else None
+        return leaf.record.value if leaf and encode_key(leaf.key) == encode_key(key) else None
+
+
+def _parse_key(key: SystemKey) -> Variant:
+    if not isinstance(key, Variant):
+        key = Variant("deal" if isinstance(key, bytes) else "authority", key)
+    return SYSTEM_KEY_CODEC.parse_value(parse_json(format_json(key)), "key")
 
 
 def encode_key(key: SystemKey) -> bytes:
     """Returns bytes that sort as `key` does."""
-    if isinstance(key, bytes):
-        HASH_CODEC.parse_value(key.hex(), "key")
-        return b"\1" + key
-    return b"\0" + U32_CODEC.parse_value(key, "key").to_bytes(4, "big")
+    key = _parse_key(key)
+    encoding = SYSTEM_KEY_CODEC.encode_value(key)
+    return encoding[:1] + encoding[:0:-1] if isinstance(key.value, int) else encoding
+
+
+def build_system_path(key: SystemKey) -> str:
+    """Returns the route that proves the record of `key`."""
+    key = _parse_key(key)
+    return _ROUTES[key.name].format(key.value.hex() if key.name == "deal" else key.value)
+
+
+def build_hold_key(receipt: int) -> SystemKey:
+    return Variant("hold", receipt)
+
+
+def build_rekey_key(account: int) -> SystemKey:
+    return Variant("rekey", account)
 
 
 def check_system_inclusion(proof: SystemProof, key: SystemKey) -> None:
@@ -130,7 +182,7 @@ def check_system_inclusion(proof: SystemProof, key: SystemKey) -> None:
         table, leaf = inclusion.table, inclusion.leaf
         check_path("system", table, _SYSTEM_TABLE_INDEX, system, inclusion.table_path)
         check_path("system table", leaf, inclusion.index, table, inclusion.path)
-        own, following = encode_key(leaf.key), encode_key(leaf.next_key.value)
+        own, following = encode_key(leaf.key), encode_key(leaf.next_key)
         is_covered = own <= target < following if own < following else not following <= target < own
     if not is_covered:
         raise VerifyError("invalid_path", "the proof does not cover the key")

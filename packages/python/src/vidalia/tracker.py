@@ -141,7 +141,8 @@ class AccountTracker:
 
     def _apply_change(self, change: Change) -> bool:
         """Returns whether `change` concerns the account."""
-        is_named = self.account in (change.signer, change.holder, change.pledgee, change.account)
+        accounts = (change.signer, change.holder, change.pledgee, change.account, change.owner)
+        is_named = self.account in accounts
         if change.receipt is None:
             return is_named
         if known := self.receipts.pop(change.receipt, None):
