@@ -58,13 +58,3 @@ Through the command line on four local operators (load average 47), three swaps 
 ## Checks
 
 A second model of the rules runs seeded and mutated requests against the ledger, with snapshots and log application in between. Simulator seeds from 800,000,000 swap, lock, withdraw and repeat deals under faults. `packages/end-to-end/test_deals.py` gives a season of deals to the packages of release 0.2.0, and to its command line if `VIDALIA_RELEASE_BINARY` names it.
-
-## The registrar: designed, not built
-
-It needs no new mechanism. A proposal appoints an account, whose delegates with `approvals` are its several keys; `SystemKey` gains `Registrar`, `Hold(receipt)` and `Order(hash)`, and `Extension` and `Cause` gain variants.
-
-- A hold derives `enforce` and `pledge` under account 4294967294, which changes both holder and pledgee, and stores the former two. Lifting it derives release, transfer and, under the holder, the former pledge.
-- A hold on a locked receipt must end that deal first, because a lock assumes that its receipts stay unchanged.
-- A delayed order is a record with a due time, like a deal's deadline. Re-keying is `finish_key_change` with a derived `rotate_key`, as for a site.
-- The packages parse every kind of system record, because a proof of absence shows a neighbor. They need the new kinds in the same release.
-- `ChangeCause` already reads unknown values, so feeds can name a hold.

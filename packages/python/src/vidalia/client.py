@@ -368,7 +368,7 @@ class Client:
         min_period: int = 0,
         after: Acknowledgment | None = None,
     ) -> SystemProof:
-        """Like `fetch_proof`, for an account's authority, a deal's locks or a registrar's record."""
+        """Like `fetch_proof`, for delegates and consent, locks, or the registrar's records."""
         path = build_system_path(key)
         verify_proof = partial(self.verifier.verify_system_proof, key=key)
         return self._reader.read_proof(ProofRoute(path), verify_proof, period, min_period, after)

@@ -128,12 +128,27 @@ fn add_checkpoint_routes(document: &mut Document) {
 }
 
 fn add_registrar_routes(document: &mut Document) {
-    document.add_route("GET /v1/registrar", "getRegistrarProof", "A proof of the registrar's appointment, or that there is none")
+    document
+        .add_route(
+            "GET /v1/registrar",
+            "getRegistrarProof",
+            "A proof of the registrar's appointment, or that there is none",
+        )
         .with_query::<ProofQuery>()
         .with_response::<vidalia_types::SystemProof>(200, "A proof");
-    document.add_route("GET /v1/accounts/{id}/rekey", "getRekeyProof", "A proof of the registrar's pending change of an account's keys, or of none")
+    document
+        .add_route(
+            "GET /v1/accounts/{id}/rekey",
+            "getRekeyProof",
+            "A proof of the registrar's pending change of an account's keys, or of none",
+        )
         .with_proof::<AccountId, vidalia_types::SystemProof>("A proof");
-    document.add_route("GET /v1/receipts/{id}/hold", "getHoldProof", "A proof of the registrar's hold on a receipt, or that there is none")
+    document
+        .add_route(
+            "GET /v1/receipts/{id}/hold",
+            "getHoldProof",
+            "A proof of the registrar's hold on a receipt, or that there is none",
+        )
         .with_proof::<ReceiptId, vidalia_types::SystemProof>("A proof");
 }
 
