@@ -4,6 +4,7 @@
 //! nothing and handles no signals, so that a command and a server can both call it.
 #![warn(clippy::print_stdout, clippy::print_stderr)]
 
+pub mod account_changes;
 pub mod account_keys;
 mod batches;
 pub mod block_proofs;

@@ -218,7 +218,6 @@ impl<'a> BatchReport<'a> {
 
 /// Why a receipt is not collateral.
 #[derive(Debug, Serialize)]
-#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 pub struct CollateralProblem {
     pub receipt: ReceiptId,
     pub code: &'static str,

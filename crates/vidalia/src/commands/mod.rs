@@ -13,6 +13,7 @@ mod documents;
 mod escrow;
 mod files;
 mod founding;
+mod gateway;
 mod governance;
 mod interruption;
 mod keys;
@@ -149,6 +150,8 @@ enum Command {
     Mirror(mirror::MirrorArguments),
     /// Print the completion script of a shell
     Completions { shell: clap_complete::Shell },
+    /// Serve verified reads, prepared writes and webhooks over HTTP to programs in any language
+    Gateway(gateway::GatewayArguments),
 }
 
 impl Arguments {
@@ -207,6 +210,7 @@ impl Arguments {
             Command::Node(arguments) => node::run_operator(&arguments, output),
             Command::Status(arguments) => block_on(status::show_status(arguments, output)),
             Command::Doctor(arguments) => block_on(doctor::run_checks(arguments, output)),
+            Command::Gateway(arguments) => gateway::run_gateway(arguments, output),
             Command::Mirror(arguments) => mirror::run_mirror(arguments, output),
         };
         result
