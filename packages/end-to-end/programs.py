@@ -66,11 +66,15 @@ def _pack_package(*command: object) -> None:
         run_command(*command)
 
 
-def install_javascript_package(directory: Path) -> Application:
-    shutil.copytree(PACKAGES_DIRECTORY / "javascript/examples", directory, dirs_exist_ok=True)
-    _pack_package("npm", "pack", "--workspace", "javascript", "--pack-destination", directory)
+def install_npm_package(workspace: str, directory: Path) -> None:
+    _pack_package("npm", "pack", "--workspace", workspace, "--pack-destination", directory)
     (directory / "package.json").write_text("{}")
     run_command("npm", "install", *directory.glob("*.tgz"), directory=directory)
+
+
+def install_javascript_package(directory: Path) -> Application:
+    shutil.copytree(PACKAGES_DIRECTORY / "javascript/examples", directory, dirs_exist_ok=True)
+    install_npm_package("javascript", directory)
     return Application(directory, "node", ".mjs")
 
 

@@ -423,6 +423,11 @@ export class Client {
     return lookup as RequestLookup;
   }
 
+  /** Returns `select` of the answer to `GET path` once more members have signed it than can be faulty. */
+  fetchAgreedJson<T>(path: string, select: (response: unknown) => T): Promise<T> {
+    return this.#pool.fetchAgreedValue(path, select);
+  }
+
   /** Returns the registry file's id, or else a proved one. */
   async fetchRegistryId(): Promise<string> {
     this.#registryId ??= await this.#pool.runExchange({

@@ -1,5 +1,6 @@
 /** Deals, delegates and consent, as specified in `docs/protocol/deals.md`. */
 
+import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 
 import {
@@ -39,6 +40,11 @@ export const LEDGER_ACCOUNT = 0xfffffffe;
 const INNER_EXPIRY_MS = 253_370_764_800_000n;
 const DEAL_PREFIX = utf8ToBytes("vidalia/deal/v1");
 const DEAL_FILE_VERSION = 1;
+/** The most legs and operations of a deal together. */
+const MAX_STEP_COUNT = 255;
+const MAX_INTERVAL_MS = 7n * 86_400_000n + 60_000n;
+const MAX_LEG_SIGNATURES = 4;
+const MAX_REFERENCE_BYTES = 128;
 
 const DEAL = defineStruct({
   valid_from_ms: U64,
@@ -86,7 +92,20 @@ export function encodeExtension(extension: Extension): Operation {
   return { governance: bytesToHex(encodeChecked(EXTENSION, extension, "extension")) };
 }
 
-/** Parses a deal file. It checks neither the signatures nor what the deal does. */
+/** Returns the content of the payload of an operation 9, if a leg may have it. */
+export function decodeLegExtension(payload: string): Extension | undefined {
+  const bytes = hexToBytes(payload);
+  const view = new DataView(bytes.buffer);
+  const getPart = () => ({ index: view.getUint16(1, true), to: view.getUint32(3, true) });
+  const text = bytes.subarray(1 + 4, 1 + 4 + MAX_REFERENCE_BYTES);
+  const candidates: Extension[] = [
+    { reference: new TextDecoder("utf-8", { ignoreBOM: true }).decode(text) },
+    ...(bytes.length === 7 ? [{ transfer_part: getPart() }, { pledge_part: getPart() }] : []),
+  ];
+  return candidates.find((candidate) => bytesToHex(EXTENSION.encodeValue(candidate)) === payload);
+}
+
+/** Parses a deal file. `checkDealFile` checks its form and its signatures. */
 export function parseDealFile(input: JsonInput): DealFile {
   const file = parseInput(DEAL_FILE, input, "deal");
   checkEqual("format_version", "format_version", DEAL_FILE_VERSION, file.format_version);
@@ -109,9 +128,62 @@ export function computeCommitId({ registry_id, deal }: DealFile): string {
   return hashParts(REQUEST_NAMESPACE, hexToBytes(registry_id), new Uint8Array(32), body);
 }
 
+function checkDealForm({ valid_from_ms, deadline_ms, locking_accounts, legs }: Deal): void {
+  const operations = legs.flatMap((leg) => leg.operations);
+  if (operations.length === 0 || legs.length + operations.length > MAX_STEP_COUNT)
+    throwMalformed("deal.legs", `an operation, and at most ${MAX_STEP_COUNT} legs and operations`);
+  if (deadline_ms <= valid_from_ms || deadline_ms - valid_from_ms > MAX_INTERVAL_MS)
+    throwMalformed("deal.deadline_ms", `1 to ${MAX_INTERVAL_MS} ms after valid_from_ms`);
+  const isValidLock = (account: number, index: number) =>
+    account > (locking_accounts[index - 1] ?? -1) && legs.some((leg) => leg.account === account);
+  if (!locking_accounts.every(isValidLock))
+    throwMalformed("deal.locking_accounts", "ascending accounts that have a leg");
+  const allowedNames = ["transfer", "pledge", "release", "enforce", "cancel", "reference"];
+  if (locking_accounts.length === 0)
+    allowedNames.push("split", "issue", "open_account", "transfer_part", "pledge_part");
+  for (const operation of operations) {
+    const content =
+      "governance" in operation ? decodeLegExtension(operation.governance) : operation;
+    if (!allowedNames.includes(Object.keys(content ?? {}).join()))
+      throwMalformed("deal.legs", `only the operations ${allowedNames.join(", ")}`);
+  }
+}
+
+function prepareLeg(file: DealFile, index: number, publicKey: string) {
+  const { account, operations } =
+    file.deal.legs[index] ?? throwMalformed("deal.signatures", "the leg_index of a leg");
+  return prepareRequest({ account, publicKey } as AccountSigner, file.registry_id, {
+    expires_at_ms: INNER_EXPIRY_MS,
+    nonce: index,
+    operations: [encodeExtension({ leg: computeDealId(file.deal) }), ...operations],
+  });
+}
+
+/**
+ * Throws a `VerifyError` unless `file` has a well-formed deal of the registry `registryId`, and each
+ * signature is one on its leg. It does not check that a key may sign for its account.
+ */
+export function checkDealFile(file: DealFile, registryId: string): void {
+  checkEqual("malformed", "a deal of registry", registryId, file.registry_id);
+  checkDealForm(file.deal);
+  file.signatures.forEach(({ leg_index, key, request_id, signature }, index) => {
+    const previous = file.signatures[index - 1];
+    const isAscending =
+      !previous ||
+      (previous.leg_index === leg_index ? previous.key < key : previous.leg_index < leg_index);
+    if (!isAscending || file.signatures[index - MAX_LEG_SIGNATURES]?.leg_index === leg_index)
+      throwMalformed("deal.signatures", `ascending keys, at most ${MAX_LEG_SIGNATURES} for a leg`);
+    const { message, attachSignature } = prepareLeg(file, leg_index, key);
+    const bytes = hexToBytes(signature);
+    if (attachSignature(bytes).id === request_id && ed25519.verify(bytes, message, hexToBytes(key)))
+      return;
+    const description = `the signature of key ${key} is not one on leg ${leg_index + 1} of this deal`;
+    throw new VerifyError("invalid_signature", description);
+  });
+}
+
 /** Returns `file` with the signatures of `signer` on all legs of its account. */
 export async function signDeal(file: DealFile, signer: AccountSigner): Promise<DealFile> {
-  const header = encodeExtension({ leg: computeDealId(file.deal) });
   const legs = [...file.deal.legs.entries()].filter(([, leg]) => leg.account === signer.account);
   if (legs.length === 0) throwMalformed("deal.legs", `a leg of account ${signer.account}`);
   const key = signer.publicKey;
@@ -119,12 +191,8 @@ export async function signDeal(file: DealFile, signer: AccountSigner): Promise<D
   const signatures = file.signatures.filter(
     (entry) => entry.key !== key || !isOwn(entry.leg_index),
   );
-  for (const [index, leg] of legs) {
-    const { message, attachSignature } = prepareRequest(signer, file.registry_id, {
-      expires_at_ms: INNER_EXPIRY_MS,
-      nonce: index,
-      operations: [header, ...leg.operations],
-    });
+  for (const [index] of legs) {
+    const { message, attachSignature } = prepareLeg(file, index, key);
     const { id, encoding } = attachSignature(await signer.signMessage(message));
     const signature = encoding.slice(key.length, key.length + 2 * 64);
     signatures.push({ leg_index: index, key, request_id: id, signature });

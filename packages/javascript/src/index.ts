@@ -21,9 +21,11 @@ export {
   type DealFile,
   type Extension,
   LEDGER_ACCOUNT,
+  checkDealFile,
   checkUnencumbered,
   computeCommitId,
   computeDealId,
+  decodeLegExtension,
   encodeExtension,
   parseDealFile,
   signDeal,
@@ -79,6 +81,7 @@ export {
   type RequestContent,
   type SignedRequest,
   type VersionedReceipt,
+  getExpiryMs,
 } from "./requests.js";
 export {
   type Act,

@@ -15,6 +15,8 @@ import {
   getCommodityName,
 } from "vidalia-client";
 
+import { findUnitAmount } from "./quantities.js";
+
 export interface Verdict {
   readonly tone: "valid" | "warning" | "invalid" | "neutral" | "pending";
   readonly title: string;
@@ -33,15 +35,6 @@ export type ProvedReceipt = Omit<Holding, "site"> &
 
 export type ProvedSite = Pick<ProvedReceipt, "site" | "sitePeriod">;
 
-/** By commodity, as in `docs/protocol/conventions.md`. */
-const POUNDS_PER_BUSHEL: Partial<Record<number, number>> = {
-  ...Object.fromEntries([56, 60, 60, 48, 32, 56, 56, 45, 50, 56].entries()),
-  4100: 60,
-  4101: 60,
-  4102: 60,
-  4103: 60,
-  4104: 60,
-};
 const ALTERED_PROOF =
   "The proof does not match what the registry signed. It was altered or forged.";
 const FAILURE_MESSAGES: Partial<Record<VerifyErrorCode, string>> = {
@@ -122,13 +115,10 @@ export function formatAge(ageMs: number): string {
 
 /** Returns the stored quantity of one `issuedUnit`, unless that is the default unit or unknown. */
 function findUnitSize({ unit, commodity }: Receipt, issuedUnit: string): number | undefined {
-  if (unit === "gram") return issuedUnit === "t" ? 1_000_000 : undefined;
-  if (issuedUnit === "cwt") return 10_000;
-  const pounds =
-    issuedUnit === "bu"
-      ? POUNDS_PER_BUSHEL[commodity]
-      : /^bu \(([\d.]{1,6}) lb\)$/.exec(issuedUnit)?.[1];
-  return Math.round(100 * Number(pounds)) || undefined;
+  const amount = ["kg", "lb"].includes(issuedUnit)
+    ? undefined
+    : findUnitAmount(issuedUnit, commodity);
+  return amount?.unit === unit ? Number(amount.quantity) : undefined;
 }
 
 /** Returns the quantity of the record, also in the unit in which the warehouse issued it. */
@@ -188,7 +178,7 @@ function normalizeJson(text: string): string {
 }
 
 /** Returns the fields of the terms if they are a JSON object, or else their whole text. */
-export function listTerms(terms: Terms): Row[] {
+export function listTerms(terms: Pick<Terms, "text">): Row[] {
   const bytes = Uint8Array.from(terms.text.match(/../g) ?? [], (pair) => parseInt(pair, 16));
   const text = new TextDecoder().decode(bytes);
   try {
@@ -209,7 +199,7 @@ export function listTerms(terms: Terms): Row[] {
 }
 
 /** Returns the number that the warehouse gave the receipt. */
-export function getReceiptNumber(terms: Terms): string | undefined {
+export function getReceiptNumber(terms: Pick<Terms, "text">): string | undefined {
   return new Map(listTerms(terms)).get("receipt number");
 }
 

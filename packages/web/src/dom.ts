@@ -40,3 +40,14 @@ export function readFile(file: File, maxBytes = MAX_DOCUMENT_BYTES): Promise<str
     .arrayBuffer()
     .then((bytes) => new TextDecoder().decode(bytes));
 }
+
+let downloadUrl = "";
+
+/** Offers the JSON `text` as a download. */
+export function saveFile(fileName: string, text: string): void {
+  const link = document.createElement("a");
+  URL.revokeObjectURL(downloadUrl);
+  link.href = downloadUrl = URL.createObjectURL(new Blob([text], { type: "application/json" }));
+  link.download = fileName;
+  link.click();
+}

@@ -3,7 +3,7 @@
 import { MAX_CHECKPOINT_AGE_MS, formatJson } from "vidalia-client";
 
 import { type Row, type Verdict, formatAge, formatTime } from "./descriptions.js";
-import { createElement, getElement, setText } from "./dom.js";
+import { createElement, getElement, saveFile, setText } from "./dom.js";
 import { getCurrentTimeMs } from "./time.js";
 import type { View } from "./views.js";
 
@@ -11,7 +11,6 @@ import type { View } from "./views.js";
 const MAX_TABLE_ROWS = 5_000;
 const AGE_INTERVAL_MS = 500;
 let ageTimer: number | undefined;
-let downloadUrl = "";
 
 function createRows(rows: Row[]): HTMLElement[] {
   return rows.flatMap(([label, value]) => [createElement("dt", label), createElement("dd", value)]);
@@ -67,13 +66,8 @@ function renderTable([header = [], ...rows]: string[][]): void {
 
 async function saveProof({ download, fetchDownload }: View): Promise<void> {
   const { proof, fileName, note } = (await fetchDownload?.()) ?? download;
-  const link = document.createElement("a");
-  URL.revokeObjectURL(downloadUrl);
-  const content = new Blob([formatJson(proof)], { type: "application/json" });
-  link.href = downloadUrl = URL.createObjectURL(content);
-  link.download = `${fileName}.json`;
-  link.click();
-  setText("download-note", note ? `${link.download} ${note}` : "");
+  saveFile(`${fileName}.json`, formatJson(proof));
+  setText("download-note", note ? `${fileName}.json ${note}` : "");
 }
 
 /** Shows a verified proof, and withdraws the verdict when the proof stops being current. */

@@ -18,6 +18,7 @@ import {
   formatTime,
   getReceiptNumber,
 } from "./descriptions.js";
+import { buildNumberKey } from "./receipt-numbers.js";
 
 export interface Question {
   /** The user's own account. */
@@ -32,21 +33,6 @@ export interface Question {
   readonly atMs?: number;
   /** Whether the user asked for the history of the receipt. */
   readonly needsHistory?: boolean;
-}
-
-/** Returns the form in which a number is unique, as `build_number_key` of an import does. */
-function normalizeNumber(text: string): string {
-  // A footnote mark such as `¹` is no digit.
-  const isNumericSymbol = (character: string) =>
-    !/[0-9０-９]/.test(character) && /\d/.test(character.normalize("NFKC"));
-  return Array.from(text.replace(/^="([^"]*)"$/, "$1"))
-    .map((character) => (isNumericSymbol(character) ? character : character.normalize("NFKC")))
-    .join("")
-    .normalize("NFC")
-    .toLowerCase()
-    .replace(/[\s\u00ad\u200b-\u200f\u2060]/g, "")
-    .replace(/[\u2010-\u2015\u2212]/g, "-")
-    .replace(/^0*(\d+)([.,]00?)?$/, "$1");
 }
 
 /** Returns the sentences that relate the registry id of `record` to the warehouse's number. */
@@ -123,7 +109,7 @@ export function describeProof(
   const pledge = describePledge(receipt, account);
   if (
     receiptNumber !== undefined &&
-    normalizeNumber(receiptNumber) !== normalizeNumber(number ?? "")
+    buildNumberKey(receiptNumber) !== buildNumberKey(number ?? "")
   ) {
     return warn(
       `This is not receipt number ${receiptNumber}`,

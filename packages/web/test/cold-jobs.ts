@@ -12,7 +12,8 @@ import { pathToFileURL } from "node:url";
 
 import type { Page } from "playwright-core";
 
-import { buildPage } from "../build/page.js";
+import { bundlePage } from "../build/bundles.js";
+import { renderPage } from "../build/page.js";
 import { PHONE, launchBrowser } from "./browser.js";
 
 interface Job {
@@ -23,7 +24,8 @@ interface Job {
 
 const registryFile = process.argv[2] ?? "";
 const pageFile = join(dirname(registryFile), `page-${process.pid}.html`);
-await writeFile(pageFile, await buildPage(await readFile(registryFile, "utf8"), "Benchmark"));
+const bundle = await bundlePage("verification");
+await writeFile(pageFile, renderPage(bundle, await readFile(registryFile, "utf8"), "Benchmark"));
 const { publicKey } = new X509Certificate(
   await readFile(join(dirname(registryFile), "fullchain.pem")),
 );

@@ -16,12 +16,14 @@ import {
   startServer,
 } from "../../javascript/test/mock-operators.js";
 import { VECTORS, getDocument } from "../../javascript/test/vectors.js";
-import { buildPage } from "../build/page.js";
+import { bundlePage } from "../build/bundles.js";
+import { renderPage } from "../build/page.js";
 import { PHONE, fillForm, launchBrowser, readResult } from "./browser.js";
 
 export const PROOF = getDocument("pledged").text;
 /** The last time at which the vectors' period is the current one. */
 export const NOW_MS = VECTORS.now_ms - 501;
+const bundle = await bundlePage("verification");
 const browser = await launchBrowser();
 after(() => browser.close());
 
@@ -61,9 +63,9 @@ export async function openPage(
     ...(await startOperators(context, behaviors)),
     mirrors: (await startOperators(context, mirrors)).operators,
   };
-  const html = await (isPinned
-    ? buildPage(JSON.stringify(registry), "Prairie </script> Registry")
-    : buildPage());
+  const html = isPinned
+    ? renderPage(bundle, JSON.stringify(registry), "Prairie </script> Registry")
+    : renderPage(bundle);
   const page = await browser.newPage(PHONE);
   const errors: Error[] = [];
   page.on("pageerror", (error) => {

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { type Terms, Verifier } from "vidalia-client";
+import { Verifier } from "vidalia-client";
 
 import type { Behavior } from "../../javascript/test/mock-operators.js";
 import { VECTORS, getDocument } from "../../javascript/test/vectors.js";
@@ -197,8 +197,7 @@ test("name the cause of a damaged batch and of a time without a record", async (
 });
 
 test("read the fields of terms in any JSON spelling", () => {
-  const listFields = (text: string) =>
-    listTerms({ text: Buffer.from(text).toString("hex") } as Terms);
+  const listFields = (text: string) => listTerms({ text: Buffer.from(text).toString("hex") });
   assert.deepEqual(
     listFields(' {"receipt_number": "M\\u00fc 1",\n"quantity": 20.0, "7": 12345678901234567891}'),
     [

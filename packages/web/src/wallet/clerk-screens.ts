@@ -1,0 +1,221 @@
+/** A clerk opens accounts and issues scale tickets with a delegate's key. */
+
+import { formatAccountId, getCommodityName } from "vidalia-client";
+
+import { createElement } from "../dom.js";
+import { formatGrain, formatWeight, parseDecimal } from "../quantities.js";
+import { findIssuedReceipts } from "../receipt-numbers.js";
+import { type BoundWallet, type Wallet, recordRequest, resolveRequest } from "./journal.js";
+import { parseEnrolmentCode } from "./keys.js";
+import { createQrCode } from "./qr-codes.js";
+import { createProofNote, createReceiptCard, submitIntent } from "./request-screens.js";
+import { createAccountInput, createInputScanner } from "./setup-screens.js";
+import type { Identity } from "./store.js";
+import {
+  type Ticket,
+  buildIssue,
+  getTicketGrain,
+  listDifferences,
+  parseTicketText,
+} from "./tickets.js";
+import * as ui from "./ui.js";
+import { parseCheckedAccount } from "./wording.js";
+
+/** Each attempt loses only to another receipt of the site. */
+const MAX_ISSUE_ATTEMPTS = 10;
+const COMMODITIES = [0, 4100].flatMap((first) =>
+  Array.from({ length: 100 }, (_, offset) => first + offset).filter(
+    (id) => !getCommodityName(id).startsWith("commodity"),
+  ),
+);
+const UNITS = { bu: "bushels", lb: "pounds", cwt: "hundredweight", kg: "kilograms", t: "tonnes" };
+/** The time zone in which each day starts first is this far ahead of UTC. */
+const MAX_ZONE_OFFSET_MS = 14 * 3_600_000;
+
+async function bindWarehouse({ ledger, store }: Wallet, identity: Identity, account: number) {
+  const proved = await ledger.proveAccount(account);
+  const site = await ledger.findWarehouseSite(account, proved);
+  if (!site) throw new RangeError(`${formatAccountId(account)} is not the account of a warehouse.`);
+  const { delegate } =
+    proved.authority?.delegates.find((entry) => entry.delegate.key === identity.publicKey) ?? {};
+  if (!delegate) throw new Error("The manager has not added this key to that account yet.");
+  if (delegate.approvals > 1)
+    throw new Error("This key needs a second approval, which only the command line can give.");
+  await store.writeIdentity(
+    { ...identity, account, site: { id: site.id, name: site.name } },
+    identity,
+  );
+  ui.openRoute("");
+}
+
+export function showClerkSetup(wallet: Wallet, identity: Identity): void {
+  const input = createAccountInput();
+  const command = `vidalia delegate add --registry registry.json --key warehouse.key --delegate-key ${identity.publicKey} --operations issue,open-account`;
+  ui.showScreen(
+    "Set up a clerk’s device",
+    undefined,
+    ui.createCard(
+      ui.createHeading("1. Give this key to your manager"),
+      createQrCode(identity.publicKey, "delegate key"),
+      ui.createCopyField("Delegate key", identity.publicKey),
+      ui.createDetails("The manager’s command", createElement("code", command)),
+    ),
+    ui.createCard(
+      ui.createHeading("2. Enter the warehouse’s account"),
+      ui.createForm(
+        "Check my key",
+        () => bindWarehouse(wallet, identity, parseCheckedAccount(input.value)),
+        ui.createField("Warehouse account", input),
+      ),
+    ),
+    ui.createLink("remove", "link", "Start over"),
+  );
+}
+
+export function showClerkHome({ identity }: BoundWallet): void {
+  ui.showScreen(
+    identity.site?.name ?? "",
+    undefined,
+    ui.createLink("ticket", "button", "Issue a scale ticket"),
+    ui.createLink("enrol", "button", "Open an account"),
+    ui.createLink("activity", "button secondary", "Activity"),
+    ui.createDetails(
+      "This device",
+      ui.createCopyField("Delegate key", identity.publicKey),
+      ui.createLink("remove", "link", "Remove the key from this device"),
+    ),
+  );
+}
+
+export function showAccountOpening(wallet: BoundWallet, code: string): void {
+  const input = ui.createInput({ value: code && `enrol/${code}` });
+  const reviewCode = () => {
+    const keys = parseEnrolmentCode(input.value, wallet.ledger.client.registry.group_public_key);
+    // With the time 0, a code that this device has used before leads to its first account.
+    const intent = {
+      summary: "New account",
+      operations: [{ open_account: keys }],
+      reviewedAtMs: 0n,
+    };
+    ui.showReview(
+      "Open an account for this farmer?",
+      ui.createText("The code is valid. The account will have only the farmer’s own keys."),
+      ui.createConfirmation("Open the account", () => submitIntent(wallet, intent)),
+    );
+  };
+  ui.showScreen(
+    "Open an account",
+    "",
+    ui.createText("Scan the code on the farmer’s phone, or paste the link that he sent."),
+    ui.createForm(
+      "Review",
+      reviewCode,
+      createInputScanner(input, true),
+      ui.createField("Enrolment link", input),
+    ),
+  );
+}
+
+/** Returns the site's next serial, or shows the receipts that already have the number of `ticket`. */
+async function checkTicket(wallet: BoundWallet, ticket: Ticket) {
+  const [{ ledger }, site] = [wallet, wallet.identity.site?.id ?? 0];
+  const { state } = await ledger.proveState();
+  const { holdings, nextSerial } = await findIssuedReceipts(
+    ledger.client,
+    site,
+    ticket.number,
+    state,
+  );
+  const [issued] = holdings;
+  if (issued) {
+    const differences = listDifferences(ticket, issued).join(", ");
+    const banner = differences
+      ? ui.createBanner(
+          "invalid",
+          "This number was issued with other content",
+          `Nothing was issued now. It differs in: ${differences}. Use a new number only for other grain.`,
+        )
+      : ui.createBanner("neutral", "This ticket was already issued", "It was not issued again.");
+    const cards = holdings.map((holding) => createReceiptCard(holding, wallet));
+    ui.showReview("Ticket not issued again", banner, ...cards, createProofNote(state));
+    return undefined;
+  }
+  if (ticket.holder >= state.accounts.size)
+    throw new RangeError("The registry has no such account.");
+  const today = new Date(Number(state.timestamp_ms) + MAX_ZONE_OFFSET_MS)
+    .toISOString()
+    .slice(0, 10);
+  if (ticket.date > today) throw new RangeError("The date is in the future.");
+  return { operations: [buildIssue(ticket, site, nextSerial)], reviewedAtMs: state.timestamp_ms };
+}
+
+/** Signs another request only after a proved `wrong_serial`, and after a new search for the number. */
+async function issueTicket(wallet: BoundWallet, ticket: Ticket, summary: string): Promise<void> {
+  for (let attempt = 1; ; attempt++) {
+    const planned = await checkTicket(wallet, ticket);
+    if (!planned) return;
+    const entry = await resolveRequest(
+      wallet,
+      await recordRequest(wallet, { ...planned, summary }),
+    );
+    if (entry.acknowledgment?.result.outcome !== "wrong_serial" || attempt === MAX_ISSUE_ATTEMPTS) {
+      ui.openRoute(`request/${entry.sequence}`);
+      return;
+    }
+  }
+}
+
+async function reviewTicket(wallet: BoundWallet, ticket: Ticket): Promise<void> {
+  const grain = getTicketGrain(ticket);
+  if (!(await checkTicket(wallet, ticket))) return;
+  const object = `${formatGrain(grain)} to ${formatAccountId(ticket.holder)}`;
+  ui.showReview(
+    `Issue ${object}?`,
+    ui.createCard(
+      ui.createFacts([
+        ["Ticket number", ticket.number],
+        ["Grade", ticket.grade],
+        ["Exact weight", formatWeight(grain)],
+        ["Date", ticket.date],
+      ]),
+    ),
+    ui.createBanner("warning", "Before you confirm", "A receipt is public, and cannot be edited."),
+    ui.createConfirmation("Confirm", () => issueTicket(wallet, ticket, `Issue of ${object}`)),
+  );
+}
+
+export function showTicketForm(wallet: BoundWallet): void {
+  const [number, holder, grade] = [ui.createInput(), createAccountInput(), ui.createInput()];
+  const commodity = ui.createSelect(COMMODITIES.map((id) => [String(id), getCommodityName(id)]));
+  const [amount, unit] = [
+    ui.createInput({ inputMode: "decimal" }),
+    ui.createSelect(Object.entries(UNITS)),
+  ];
+  const date = ui.createInput({ type: "date", value: new Date().toLocaleDateString("sv") });
+  const readTicket = (): Ticket => {
+    if (!/^[12]\d{3}-\d\d-\d\d$/.test(date.value)) throw new RangeError("Enter the date.");
+    return {
+      number: parseTicketText(number.value, "ticket number"),
+      holder: parseCheckedAccount(holder.value),
+      commodity: Number(commodity.value),
+      grade: parseTicketText(grade.value, "grade"),
+      amount: parseDecimal(amount.value, unit.value),
+      unit: unit.value,
+      date: date.value,
+    };
+  };
+  const createPair = (...fields: HTMLElement[]) => ui.createStyled("div", "fields", ...fields);
+  ui.showScreen(
+    "Issue a scale ticket",
+    "",
+    ui.createForm(
+      "Review",
+      () => reviewTicket(wallet, readTicket()),
+      ui.createField("Farmer’s account", holder),
+      createInputScanner(holder),
+      createPair(ui.createField("Ticket number", number), ui.createField("Date", date)),
+      createPair(ui.createField("Grain", commodity), ui.createField("Grade", grade)),
+      createPair(ui.createField("Net amount", amount), ui.createField("Unit", unit)),
+    ),
+  );
+}

@@ -1,0 +1,276 @@
+/** Opens, reviews, signs, completes and withdraws the file of a deal. */
+
+import {
+  type DealFile,
+  type Extension,
+  type Operation,
+  VerifyError,
+  checkDealFile,
+  computeDealId,
+  decodeLegExtension,
+  encodeExtension,
+  formatAccountId,
+  formatJson,
+  parseDealFile,
+  signDeal,
+} from "vidalia-client";
+
+import { getReceiptNumber, listTerms } from "../descriptions.js";
+import { createElement, readFile, saveFile } from "../dom.js";
+import { formatGrain, formatWeight } from "../quantities.js";
+import { type Effect, findTarget, listSteps } from "./deal-effects.js";
+import { type DealReview, mergeSignatures, reviewDeal } from "./deal-review.js";
+import type { BoundWallet } from "./journal.js";
+import { createProofNote, createReceiptCard, submitIntent } from "./request-screens.js";
+import * as ui from "./ui.js";
+import { describeOutcome, formatLedgerTime, formatWho, getGrain } from "./wording.js";
+
+/** Fits a deal of the largest request, in indented JSON. */
+const MAX_FILE_BYTES = 256 * 1024;
+const STANDING_TEXTS = { unsigned: "Has not signed", signed: "Has signed", locked: "Has locked" };
+const NO_COMMIT_TEXT = "The operators have no record that it was completed.";
+
+async function openDeal({ ledger, store }: BoundWallet, text: string): Promise<void> {
+  const registryId = await ledger.client.fetchRegistryId();
+  let file: DealFile;
+  try {
+    file = parseDealFile(text);
+    checkDealFile(file, registryId);
+  } catch (cause) {
+    if (!(cause instanceof VerifyError)) throw cause;
+    const problem =
+      cause.code === "invalid_signature"
+        ? "This file was changed after somebody signed it."
+        : "This is not a deal file that this wallet can review.";
+    throw new Error(`${problem} Ask for a new one. (${cause.message})`, { cause });
+  }
+  const id = computeDealId(file.deal);
+  await store.updateDeal(id, (stored) => mergeSignatures(file, stored));
+  ui.openRoute(`deal/${id}`);
+}
+
+export async function showDeals(wallet: BoundWallet): Promise<void> {
+  const files = await wallet.store.listDeals();
+  files.sort((left, right) => Number(right.deal.valid_from_ms - left.deal.valid_from_ms));
+  const rows = files.map(({ deal }) => {
+    const others = new Set(deal.legs.map(({ account }) => account));
+    others.delete(wallet.signer.account);
+    const title = `With ${[...others].map(formatAccountId).join(", ") || "nobody else"}`;
+    const deadline = ui.createNote(`Deadline ${formatLedgerTime(deal.deadline_ms)}`);
+    return ui.createLink(`deal/${computeDealId(deal)}`, "row", ui.createStrong(title), deadline);
+  });
+  const text = Object.assign(document.createElement("textarea"), { spellcheck: false });
+  ui.showScreen(
+    "Deals",
+    "",
+    ui.createText(
+      "In a deal, everybody’s part happens at once or not at all. The buyer or the bank sends you its file.",
+    ),
+    ui.createFileButton("Open a deal file", "", async (file) =>
+      openDeal(wallet, await readFile(file, MAX_FILE_BYTES)),
+    ),
+    ui.createDetails(
+      "Paste its text instead",
+      ui.createForm("Open", () => openDeal(wallet, text.value), ui.createField("Deal text", text)),
+    ),
+    ...rows,
+  );
+}
+
+function describeEffect(effect: Effect, party: number, ownAccount: number): string {
+  const grain = formatGrain(getGrain(effect, { text: effect.terms }));
+  const isGiven = effect.from === party;
+  const other = isGiven ? effect.to : effect.from;
+  if (other === null) return `${grain}, whose receipt is cancelled`;
+  const direction = `${isGiven ? "to" : "from"} ${formatWho(other, ownAccount)}`;
+  if (effect.right === "pledge") return `A pledge of ${grain}, ${direction}`;
+  if (effect.right === "release") return `The release of a pledge of ${grain}, ${direction}`;
+  const pledge =
+    effect.pledgee === null
+      ? ""
+      : `; it is then pledged to ${formatWho(effect.pledgee, ownAccount)}`;
+  return `Ownership of ${grain}, ${direction}${pledge}`;
+}
+
+function createEffectRow(effect: Effect, party: number, review: DealReview, ownAccount: number) {
+  const terms = { text: effect.terms };
+  const site = review.holdings.find((holding) => holding.site.id === effect.site)?.site;
+  const origin =
+    effect.receipt === null
+      ? "new receipt"
+      : `${effect.part === null ? "" : "part of "}registry id ${effect.receipt}`;
+  const details = [
+    getReceiptNumber(terms),
+    new Map(listTerms(terms)).get("grade"),
+    site?.name ?? `Site ${effect.site}`,
+    formatWeight(effect),
+    origin,
+  ].flatMap((text) => (text ? [" · ", createElement("bdi", text)] : []));
+  return ui.createStyled(
+    "div",
+    "effect",
+    ui.createStrong(describeEffect(effect, party, ownAccount)),
+    ui.createNote(...details.slice(1)),
+    site?.limits.is_active === false &&
+      ui.createStyled("span", "tag unproved", "Warehouse suspended"),
+  );
+}
+
+function createPartyCard(party: number, review: DealReview, ownAccount: number): HTMLElement {
+  const [standing, isOwn] = [review.standings.get(party), party === ownAccount];
+  const createList = (verb: string, effects: Effect[]) => [
+    createElement("h3", isOwn ? `You ${verb}` : `${formatAccountId(party)} ${verb}s`),
+    ...effects.map((effect) => createEffectRow(effect, party, review, ownAccount)),
+    effects.length === 0 && ui.createNote("Nothing in the registry."),
+  ];
+  return ui.createCard(
+    ...createList(
+      "give",
+      review.effects.filter(({ from }) => from === party),
+    ),
+    ...createList(
+      "get",
+      review.effects.filter(({ from, to }) => to === party && from !== party),
+    ),
+    ui.createStyled("p", "standing", standing ? STANDING_TEXTS[standing] : "Need not sign"),
+  );
+}
+
+/** Returns what `operation` does that no effect shows. */
+function describeExtra(operation: Operation, who: string): ui.Content {
+  if ("split" in operation) {
+    const { receipt, quantities } = operation.split;
+    return ui.createText(`Registry id ${receipt.id} is split into ${quantities.length} receipts.`);
+  }
+  if ("open_account" in operation) return ui.createText(`A new account is opened by ${who}.`);
+  const extension = "governance" in operation && decodeLegExtension(operation.governance);
+  if (!extension || !("reference" in extension)) return false;
+  return ui.createFacts([["Loan reference", extension.reference]]);
+}
+
+function createConditions({ file: { deal }, standings }: DealReview, ownAccount: number) {
+  const signerNames = [...standings.keys()].filter((account) => account !== ownAccount);
+  const isLocking = deal.locking_accounts.includes(ownAccount);
+  const commitment = isLocking
+    ? "Your signature locks your receipts in this deal. Until the deadline you can neither withdraw nor use them."
+    : "After you sign, anybody with the file can complete the deal until the deadline, unless you withdraw first.";
+  return ui.createCard(
+    ui.createHeading("Conditions"),
+    ui.createFacts([
+      ["Deadline", formatLedgerTime(deal.deadline_ms)],
+      ["Others who must sign", signerNames.map(formatAccountId).join(", ") || "Nobody"],
+    ]),
+    ...listSteps(deal).map(
+      ({ operation, account }) =>
+        operation && describeExtra(operation, formatWho(account, ownAccount)),
+    ),
+    standings.has(ownAccount) && ui.createText(commitment),
+    ui.createText(
+      "The registry moves no money. If you expect a payment, check that a bank you trust is among those who must sign.",
+    ),
+  );
+}
+
+function createClosedBanner({ status, rejection, file }: DealReview): HTMLElement {
+  if (status === "committed") return ui.createBanner("valid", "✓ This deal is completed");
+  if (status === "withdrawn") return ui.createBanner("warning", "A party withdrew this deal");
+  if (status === "expired")
+    return ui.createBanner("warning", "This deal has expired", NO_COMMIT_TEXT);
+  if (!rejection) {
+    const start = `It starts on ${formatLedgerTime(file.deal.valid_from_ms)}.`;
+    return ui.createBanner("warning", "This deal cannot be signed yet", start);
+  }
+  const target = findTarget(listSteps(file.deal)[rejection.stepIndex - 1]?.operation);
+  const cause = `${target ? `Registry id ${target.id}: ` : ""}${describeOutcome(rejection.outcome)}`;
+  return ui.createBanner(
+    "warning",
+    "This deal cannot go through now",
+    `${cause} ${NO_COMMIT_TEXT}`,
+  );
+}
+
+function createActions(wallet: BoundWallet, review: DealReview): ui.Content[] {
+  const [{ file, standings }, { signer, store }] = [review, wallet];
+  const [{ deal, signatures }, { account }] = [file, signer];
+  const [dealId, standing] = [computeDealId(deal), standings.get(account)];
+  const submitExtension = (summary: string, extension: Extension) => {
+    const operations = [encodeExtension(extension)];
+    return submitIntent(wallet, { summary, operations, reviewedAtMs: review.timeMs, dealId });
+  };
+  const isLocking = deal.locking_accounts.includes(account);
+  const addSignature = async () => {
+    // A lock is public, so it must not reveal the signatures of other parties.
+    const own = await signDeal({ ...file, signatures: [] }, signer);
+    await store.updateDeal(dealId, (stored) => mergeSignatures(own, stored));
+    if (!isLocking) {
+      ui.openRoute(`deal/${dealId}`);
+      return;
+    }
+    const lock_deal = { signatures: own.signatures, deal, account };
+    await submitExtension("Lock of your receipts for a deal", { lock_deal });
+  };
+  const withdrawDeal = () => submitExtension("Withdrawal from a deal", { withdraw_deal: deal });
+  const withdrawal =
+    standing === "signed" && ui.createConfirmation("Withdraw", withdrawDeal, "button secondary");
+  // A deal that is blocked now can open again, with the signature.
+  if (review.status !== "open") return [review.status === "blocked" && withdrawal];
+  if (standing === undefined) return [ui.createNote("This deal does not need your signature.")];
+  if (standing === "unsigned" || (isLocking && standing !== "locked"))
+    return [ui.createConfirmation(isLocking ? "Sign and lock" : "Sign", addSignature), withdrawal];
+  const completeDeal = () =>
+    submitExtension("Completion of a deal", { submit_deal: { signatures, deal } });
+  const saveDeal = () => saveFile(`deal-${dealId.slice(0, 8)}.json`, formatJson(file));
+  const isComplete = ![...standings.values()].includes("unsigned");
+  return [
+    isComplete && ui.createConfirmation("Complete the deal", completeDeal),
+    ui.createButton("Save the signed file", saveDeal, isComplete ? "button secondary" : "button"),
+    ui.createDetails("Copy its text instead", ui.createCopyField("Signed deal", formatJson(file))),
+    withdrawal,
+  ];
+}
+
+function createOpenBanner({ standings }: DealReview, ownAccount: number): HTMLElement {
+  const standing = standings.get(ownAccount) ?? "unsigned";
+  if (standing === "unsigned")
+    return ui.createBanner(
+      "neutral",
+      "This deal is open",
+      "Nothing has changed hands. Read all of it.",
+    );
+  const advice = [...standings.values()].includes("unsigned")
+    ? "Send the signed file back, so that the others can sign and complete it."
+    : "Everybody has signed, so any party can complete it.";
+  const title = standing === "locked" ? "You have signed and locked" : "You have signed";
+  return ui.createBanner("neutral", title, `Nothing has changed hands yet. ${advice}`);
+}
+
+export async function showDeal(wallet: BoundWallet, id: string): Promise<void> {
+  const [stored, { account }] = [await wallet.store.readDeal(id), wallet.signer];
+  if (!stored) {
+    ui.openRoute("deals");
+    return;
+  }
+  const loadReview = async () => {
+    const review = await reviewDeal(wallet.ledger, stored);
+    const affected = review.effects.flatMap(({ from, to }) => [from, to ?? from]);
+    const parties = [...new Set([account, ...review.standings.keys(), ...affected])];
+    const content =
+      review.status === "open"
+        ? [
+            createOpenBanner(review, account),
+            ...parties.map((party) => createPartyCard(party, review, account)),
+            createConditions(review, account),
+          ]
+        : [
+            createClosedBanner(review),
+            ...review.holdings.map((item) => createReceiptCard(item, wallet)),
+          ];
+    return [
+      ...content,
+      ...createActions(wallet, review),
+      createProofNote({ timestamp_ms: review.timeMs }),
+    ];
+  };
+  const details = ui.createDetails("Deal id", createElement("code", id));
+  ui.showScreen("Deal", "deals", ui.createLoader("Checking the deal…", loadReview), details);
+}
