@@ -44,7 +44,6 @@ const DEAL_FILE_VERSION = 1;
 const MAX_STEP_COUNT = 255;
 const MAX_INTERVAL_MS = 7n * 86_400_000n + 60_000n;
 const MAX_LEG_SIGNATURES = 4;
-const MAX_REFERENCE_BYTES = 128;
 
 const DEAL = defineStruct({
   valid_from_ms: U64,
@@ -97,7 +96,7 @@ export function decodeLegExtension(payload: string): Extension | undefined {
   const bytes = hexToBytes(payload);
   const view = new DataView(bytes.buffer);
   const getPart = () => ({ index: view.getUint16(1, true), to: view.getUint32(3, true) });
-  const text = bytes.subarray(1 + 4, 1 + 4 + MAX_REFERENCE_BYTES);
+  const text = bytes.subarray(1 + 4);
   const candidates: Extension[] = [
     { reference: new TextDecoder("utf-8", { ignoreBOM: true }).decode(text) },
     ...(bytes.length === 7 ? [{ transfer_part: getPart() }, { pledge_part: getPart() }] : []),

@@ -48,9 +48,8 @@ function divideRounded(dividend: bigint, divisor: bigint): bigint {
 
 /** Returns the unit in which `grain` is shown: its bushel, or else kilograms or pounds. */
 export function selectDisplayUnit({ commodity, issuedUnit, unit }: Grain): string {
-  const bushel = issuedUnit?.startsWith("bu (") ? issuedUnit : "bu";
-  if (findUnitAmount(bushel, commodity)) return bushel;
-  return unit === "gram" ? "kg" : "lb";
+  const bushels = issuedUnit?.startsWith("bu (") ? [issuedUnit, "bu"] : ["bu"];
+  return bushels.find((name) => findUnitAmount(name, commodity)) ?? (unit === "gram" ? "kg" : "lb");
 }
 
 function groupDigits(text: string): string {

@@ -8,6 +8,8 @@ mod explanation;
 mod file;
 mod review;
 mod signing;
+#[cfg(test)]
+mod vectors;
 
 pub use acts::ActReview;
 pub(crate) use draft::build_file;

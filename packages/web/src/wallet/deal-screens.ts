@@ -118,21 +118,23 @@ function createEffectRow(effect: Effect, party: number, review: DealReview, ownA
 
 function createPartyCard(party: number, review: DealReview, ownAccount: number): HTMLElement {
   const [standing, isOwn] = [review.standings.get(party), party === ownAccount];
-  const createList = (verb: string, effects: Effect[]) => [
-    createElement("h3", isOwn ? `You ${verb}` : `${formatAccountId(party)} ${verb}s`),
-    ...effects.map((effect) => createEffectRow(effect, party, review, ownAccount)),
-    effects.length === 0 && ui.createNote("Nothing in the registry."),
-  ];
+  const given = review.effects.filter(({ from }) => from === party);
+  const received = review.effects.filter(({ from, to }) => to === party && from !== party);
+  const createList = (verb: string, effects: Effect[]) =>
+    effects.length === 0 && !isOwn
+      ? []
+      : [
+          createElement("h3", isOwn ? `You ${verb}` : `${formatAccountId(party)} ${verb}s`),
+          ...effects.map((effect) => createEffectRow(effect, party, review, ownAccount)),
+          effects.length === 0 && ui.createStyled("p", "effect note", "Nothing in the registry."),
+        ];
+  const isConfirmer = !isOwn && given.length + received.length === 0;
   return ui.createCard(
-    ...createList(
-      "give",
-      review.effects.filter(({ from }) => from === party),
-    ),
-    ...createList(
-      "get",
-      review.effects.filter(({ from, to }) => to === party && from !== party),
-    ),
-    ui.createStyled("p", "standing", standing ? STANDING_TEXTS[standing] : "Need not sign"),
+    isConfirmer && createElement("h3", `${formatAccountId(party)} only confirms`),
+    ...createList("give", given),
+    ...createList("get", received),
+    !isOwn &&
+      ui.createStyled("p", "standing", standing ? STANDING_TEXTS[standing] : "Need not sign"),
   );
 }
 
