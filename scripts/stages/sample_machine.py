@@ -45,7 +45,18 @@ def read_network() -> dict[str, int]:
         if name in (UDP_COUNTERS if names[0] == "Udp:" else TCP_COUNTERS)
     }
     devices = [row for row in read_rows(PROC / "net/dev")[2:] if row[0] != "lo:"]
-    return counters | {"sent_bytes": max((int(row[9]) for row in devices), default=0)}
+    packets = {f"{row[0]}packets": int(row[2]) + int(row[10]) for row in devices}
+    return counters | packets | {"sent_bytes": max((int(row[9]) for row in devices), default=0)}
+
+
+def read_written_bytes() -> dict[str, int]:
+    """Returns, for each process name, the bytes that it has made dirty or written to a disk."""
+    written_bytes: defaultdict[str, int] = defaultdict(int)
+    for process in PROC.glob("[0-9]*"):
+        with suppress(FileNotFoundError, ProcessLookupError, PermissionError):
+            if count := int(dict(read_rows(process / "io"))["write_bytes:"]):
+                written_bytes[(process / "comm").read_text().strip()] += count
+    return written_bytes
 
 
 def read_sample() -> dict[str, object]:
@@ -58,6 +69,8 @@ def read_sample() -> dict[str, object]:
         "network": read_network(),
         "disk_busy_ms": max(int(row[12]) for row in disks),
         "disk_written_bytes": max(int(row[9]) for row in disks) * 512,
+        "process_written_bytes": read_written_bytes(),
+        "dirty_kib": next(int(row[1]) for row in read_rows(PROC / "meminfo") if row[0] == "Dirty:"),
     }
 
 
