@@ -142,8 +142,7 @@ fn refuse_unconfirmed_numbers(book: &mut Book) {
             return Some(cause.to_owned());
         }
         if sum_lines.contains(&line) {
-            let cause = "this does not start like the other numbers and the quantity is the sum of \
-                         other rows, so the row may be a row of totals";
+            let cause = "the quantity is the sum of other rows, so the row may be a row of totals";
             return Some(cause.to_owned());
         }
         let lines = &key_lines[&build_ungrouped_key(number)];

@@ -1,13 +1,16 @@
 //! Rows of totals that have a valid value in every column.
 //!
 //! A sum alone identifies none, because loads of 25, 25 and 50 t are valid. The receipt number must
-//! also be unlike the others.
+//! also be unlike the others, or the sum must be unlikely to be a coincidence.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use vidalia_types::{CommodityId, Mass};
 
 use crate::{Entry, Row, text::normalize_keyword};
+
+/// A sum of two rows with this many significant digits is unlikely to be a coincidence.
+const MIN_SIGNIFICANT_DIGITS: usize = 4;
 
 /// A number of rows, and the sum of their quantities.
 #[derive(Clone, Copy, Default)]
@@ -24,6 +27,25 @@ impl Sum {
 
     fn is_total(self, mass: Mass) -> bool {
         self.row_count > 1 && self.mass == mass
+    }
+
+    /// Returns whether the quantity of `entry` is this sum, and is unlikely to be so by chance: that
+    /// of three or more rows, exact or rounded to a whole unit, or a precise one of two.
+    fn is_unlikely_total(self, entry: &Entry) -> bool {
+        let (amount, unit) = entry.mass.format_amount(&[entry.unit], entry.commodity);
+        let mass = compute_nominal_mass(entry);
+        let digit_count = amount.replace('.', "").trim_matches('0').len();
+        let is_rounded_sum = |half_unit: Mass| {
+            let add_half = |mass: Mass| [mass, half_unit].into_iter().sum::<Mass>();
+            mass <= add_half(self.mass) && self.mass <= add_half(mass)
+        };
+        match self.row_count {
+            0 | 1 => false,
+            2 => self.mass == mass && digit_count >= MIN_SIGNIFICANT_DIGITS,
+            // Rounding to 1 or 2 digits would match too many rows.
+            _ if amount.contains('.') || amount.len() < 3 => self.mass == mass,
+            _ => Mass::parse("0.5", unit, CommodityId::default()).is_ok_and(is_rounded_sum),
+        }
     }
 
     /// Like `is_total`, for a sum that includes the row with `mass`.
@@ -64,7 +86,57 @@ fn compute_nominal_mass(entry: &Entry) -> Mass {
 
 /// Returns the lines of the `rows` that look like totals or subtotals.
 pub(crate) fn find_sum_lines(rows: &[Row<Entry>]) -> BTreeSet<usize> {
-    BTreeSet::from_iter([find_unique_sum_lines(rows), find_subtotal_lines(rows)].concat())
+    let finders = [
+        find_unique_sum_lines,
+        find_subtotal_lines,
+        find_outer_sum_lines,
+        find_section_sum_lines,
+    ];
+    finders
+        .into_iter()
+        .flat_map(|find_lines| find_lines(rows))
+        .collect()
+}
+
+/// Returns the lines of the first and the last row, of the file and of each commodity, if it is the
+/// unlikely total of the others. Its number may be like theirs, as after filling a column down.
+fn find_outer_sum_lines(rows: &[Row<Entry>]) -> Vec<usize> {
+    let mut groups = BTreeMap::<Option<CommodityId>, Vec<&Row<Entry>>>::new();
+    for row in rows {
+        for key in [None, Some(row.value.commodity)] {
+            groups.entry(key).or_default().push(row);
+        }
+    }
+    let splits = (groups.values())
+        .flat_map(|group| group.split_first().into_iter().chain(group.split_last()));
+    let totals = splits.filter(|(row, others)| {
+        let masses = others
+            .iter()
+            .map(|other| compute_nominal_mass(&other.value));
+        let (row_count, mass) = (others.len(), masses.sum());
+        Sum { row_count, mass }.is_unlikely_total(&row.value)
+    });
+    totals.map(|(row, _)| row.line).collect()
+}
+
+/// Returns the lines of two or more rows with any number, each the unlikely total of the rows since
+/// the previous one, and of a grand total that follows them.
+fn find_section_sum_lines(rows: &[Row<Entry>]) -> Vec<usize> {
+    let (mut lines, mut section_sum, mut subtotal_sum) =
+        (Vec::new(), Sum::default(), Sum::default());
+    for row in rows {
+        let mass = compute_nominal_mass(&row.value);
+        if section_sum.is_unlikely_total(&row.value) {
+            lines.push(row.line);
+            subtotal_sum.add_mass(mass);
+            section_sum = Sum::default();
+        } else if section_sum.row_count == 0 && subtotal_sum.is_total(mass) {
+            lines.push(row.line);
+        } else {
+            section_sum.add_mass(mass);
+        }
+    }
+    if lines.len() > 1 { lines } else { Vec::new() }
 }
 
 /// Returns the lines of numbered subtotals, such as `Summe 1` and `Summe 2`: several rows with one

@@ -1,6 +1,7 @@
 //! Rows that have a second reading, or that repeat a receipt number.
 
 use vidalia_book::*;
+use vidalia_types::{AccountId, Mass};
 
 const HEADER: &str = "receipt_number,holder,commodity,grade,quantity,unit,issue_date";
 
@@ -91,13 +92,19 @@ fn refuse_exported_row_above_the_quantity_in_its_terms() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a valid row is refused")]
-fn read_quantity_before_a_pledgee_of_three_digits() {
-    let header = "receipt_number,issue_date,holder,commodity,grade,unit,quantity,pledgee";
-    assert!(
-        list_error_lines(&format!("{header}\nA-1,2026-10-14,42,corn,2,t,25,401")).is_empty(),
-        "known issue: a valid row is refused"
-    );
+fn read_quantity_before_a_pledgee_of_three_digits_only_with_one_reading() {
+    let start = "receipt_number,issue_date,holder,commodity,grade,unit,quantity,pledgee\n\
+                 A-1,2026-10-14,42,corn,2,t";
+    // These bytes are also a row of 25,401 t without a pledgee.
+    assert_eq!(list_error_lines(&format!("{start},25,401")), [2]);
+    let parse_row = |text: String| {
+        let book = parse_book(text.as_bytes(), &build_format(), &[]).unwrap();
+        (book.rows[0].value.mass, book.rows[0].value.pledgee)
+    };
+    let expected = (Mass::from_tonnes(25), Some(AccountId(401)));
+    assert_eq!(parse_row(format!("{start},\"25\",401")), expected);
+    let documented_order = format!("{HEADER},pledgee\nA-1,42,corn,2,25,t,2026-10-14,401");
+    assert_eq!(parse_row(documented_order), expected);
 }
 
 #[test]
@@ -363,7 +370,7 @@ fn refuse_localized_error_value_or_total_label() {
 }
 
 #[test]
-fn refuse_sum_only_if_its_number_has_a_prefix_of_totals() {
+fn refuse_coincidental_sum_only_if_its_number_has_a_prefix_of_totals() {
     for (rows, expected_lines) in [
         ("A1 corn 25|A2 corn 25|A3 corn 50", &[][..]),
         ("A1 corn 25|A2 corn 25|B1 corn 50|B2 corn 50", &[]),
@@ -404,14 +411,45 @@ fn refuse_sum_only_if_its_number_has_a_prefix_of_totals() {
             &[],
         ),
     ] {
-        let mut text = "receipt_number,commodity,quantity,unit,holder,grade,issue_date".to_owned();
-        for row in rows.split('|') {
-            text += &format!(
-                "\n{},bu,7,2,2026-10-14",
-                row.replace(' ', ",").replace('_', " ")
-            );
-        }
-        assert_eq!(list_error_lines(&text), expected_lines, "{rows}");
+        assert_eq!(list_total_lines(rows), expected_lines, "{rows}");
+    }
+}
+
+/// `rows` has a number, a commodity and bushels for each row.
+fn list_total_lines(rows: &str) -> Vec<usize> {
+    let mut text = "receipt_number,commodity,quantity,unit,holder,grade,issue_date".to_owned();
+    for row in rows.split('|') {
+        text += &format!(
+            "\n{},bu,7,2,2026-10-14",
+            row.replace(' ', ",").replace('_', " ")
+        );
+    }
+    list_error_lines(&text)
+}
+
+#[test]
+fn refuse_unlikely_sum_whose_number_is_like_the_others() {
+    for (rows, expected_lines) in [
+        ("A1 corn 25|A2 corn 26|A3 corn 27|A4 corn 78", &[5][..]),
+        ("A0 corn 78|A1 corn 25|A2 corn 26|A3 corn 27", &[2]),
+        ("A1 corn 25|A2 corn 26|A3 corn 27|'A4 corn 78", &[]),
+        ("A1 corn 25|A2 corn 26|A3 corn 78|A4 corn 27", &[]),
+        ("A1 corn 25.2|A2 corn 26|A3 corn 27|A4 corn 78", &[]),
+        ("1 corn 980.5|2 wheat 1012|3 corn 1992.5", &[4]),
+        ("1 corn 1000|2 corn 1500|3 corn 2500", &[]),
+        ("1 corn 900.2|2 corn 800.2|3 corn 700.2|4 corn 2401", &[5]),
+        ("1 corn 900.2|2 corn 800.2|3 corn 700.2|4 corn 2400", &[]),
+        (
+            "1 corn 1001|2 rye 2002|3 corn 1003|4 rye 2004|5 corn 2004|6 rye 4006",
+            &[6, 7],
+        ),
+        (
+            "1 corn 1001|2 corn 1002|3 corn 2003|4 corn 1|5 corn 2|6 corn 4|7 corn 7|8 corn 2010",
+            &[4, 8, 9],
+        ),
+        ("1 corn 1|2 corn 2|3 corn 4|4 corn 7|5 corn 9", &[]),
+    ] {
+        assert_eq!(list_total_lines(rows), expected_lines, "{rows}");
     }
 }
 
