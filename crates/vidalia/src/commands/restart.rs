@@ -1,6 +1,7 @@
 //! `restart`: the commands with which administrators restart a halted registry.
 
 use std::{
+    collections::BTreeSet,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Arc,
@@ -198,7 +199,45 @@ fn describe_report(report: &OperatorReport) -> String {
     )
 }
 
-fn describe_document(document: &RestartDocument) -> String {
+/// Returns what `document` undoes. Only its draft has `reports`.
+fn describe_loss(document: &RestartDocument, reports: &[OperatorReport]) -> Option<String> {
+    let (base_height, lost_height) = (document.base_height, document.lost_height);
+    let confirmed = Vec::from_iter(
+        reports
+            .iter()
+            .filter(|report| report.signed_height != UNKNOWN_HEIGHT),
+    );
+    let has_lost_block = confirmed
+        .iter()
+        .any(|report| report.signed_height > base_height);
+    if lost_height.0 == 0 {
+        return None;
+    } else if lost_height != UNKNOWN_HEIGHT || has_lost_block {
+        return Some(format!(
+            "LOST: heights {} to {}; their requests are undone, even if acknowledged",
+            base_height.get_next(),
+            format_height(lost_height)
+        ));
+    }
+    let mut text = format!(
+        "POSSIBLE LOSS: any block above height {base_height} is undone, and the last signed height is {}",
+        format_height(lost_height)
+    );
+    let members = confirmed
+        .iter()
+        .filter(|report| report.epoch == document.epoch);
+    let operators = BTreeSet::from_iter(members.map(|report| report.operator));
+    if !operators.is_empty() {
+        // A quorum signs each acknowledged block, and any set of over a third intersects it.
+        text += &format!(
+            "\nno report shows a lost block: operators {} have their witness and signed nothing above height {base_height}; if they are honest and over a third of the members, every acknowledged request is kept",
+            Vec::from_iter(operators.iter().map(ToString::to_string)).join(", ")
+        );
+    }
+    Some(text)
+}
+
+fn describe_document(document: &RestartDocument, reports: &[OperatorReport]) -> String {
     let mut text = format!(
         "document {}\n{} continues after height {}, at block time {}",
         document.compute_hash(),
@@ -209,13 +248,7 @@ fn describe_document(document: &RestartDocument) -> String {
     if document.is_base_final {
         text += "\nthat block is final; the document only completes the switch to the next epoch";
     }
-    if document.lost_height.0 > 0 {
-        text += &format!(
-            "\nLOST: heights {} to {}; their requests are undone, even if acknowledged",
-            document.base_height.get_next(),
-            format_height(document.lost_height)
-        );
-    }
+    text.extend(describe_loss(document, reports).map(|loss| format!("\n{loss}")));
     let periods = &document.excluded_periods;
     if !periods.is_empty() {
         let format_start = |period: Period| format_time(period.0.saturating_mul(PERIOD_MS));
@@ -232,11 +265,15 @@ fn describe_document(document: &RestartDocument) -> String {
     text
 }
 
-fn build_result(document: &RestartDocument, conclusion: &str) -> (Value, String) {
+fn build_result(
+    document: &RestartDocument,
+    reports: &[OperatorReport],
+    conclusion: &str,
+) -> (Value, String) {
     let json = json!({"document_hash": document.compute_hash(), "document": document});
     (
         json,
-        format!("{}\n{conclusion}", describe_document(document)),
+        format!("{}\n{conclusion}", describe_document(document, reports)),
     )
 }
 
@@ -259,6 +296,7 @@ pub fn run_restart(command: RestartCommand, format: Output) -> CommandResult {
             write_document(&output, &file, "a restart document")?;
             build_result(
                 &file.document,
+                &reports,
                 &Vec::from_iter(reports.iter().map(describe_report)).join("\n"),
             )
         }
@@ -270,14 +308,14 @@ pub fn run_restart(command: RestartCommand, format: Output) -> CommandResult {
         } => {
             let file: RestartFile = read_file(document)?;
             if file.document.lost_height.0 > 0 && !accept_loss {
-                let description = describe_document(&file.document);
+                let description = describe_document(&file.document, &[]);
                 return Err(RejectedError(format!("{description}\nif no operator and no backup has these blocks, pass --accept-loss")).into());
             }
             let endorsement = run_on_operator(&config, |operator| {
                 operator.endorse_document(&file, get_unix_ms())
             })?;
             write_document(&output, &endorsement, "an endorsement")?;
-            build_result(&file.document, "endorsed")
+            build_result(&file.document, &[], "endorsed")
         }
         RestartCommand::Apply {
             config,
@@ -295,7 +333,7 @@ pub fn run_restart(command: RestartCommand, format: Output) -> CommandResult {
                 true => "applied; start the operator",
                 false => "applied; start the operator, which fetches the blocks that it lacks",
             };
-            build_result(&file.document, conclusion)
+            build_result(&file.document, &[], conclusion)
         }
     };
     format.print_result(&json, text);
@@ -304,7 +342,46 @@ pub fn run_restart(command: RestartCommand, format: Output) -> CommandResult {
 
 #[cfg(test)]
 mod tests {
+    use vidalia_replica::BlockSummary;
+    use vidalia_types::{FileVersion, OperatorId};
+
     use super::*;
+
+    #[test]
+    fn state_loss_as_certain_only_if_a_report_has_signed_a_missing_block() {
+        let describe_draft = |signed_heights: [Height; 4]| {
+            let block = BlockSummary {
+                height: Height(9),
+                ..BlockSummary::default()
+            };
+            let reports = Vec::from_iter((0..).zip(signed_heights).map(|(id, signed_height)| {
+                OperatorReport {
+                    format_version: FileVersion,
+                    registry_id: Default::default(),
+                    operator: OperatorId(id),
+                    epoch: block.epoch,
+                    restart_number: 0,
+                    is_vote_log_incomplete: true,
+                    signed_height,
+                    signed_period: Period(0),
+                    committed: block,
+                    certified: block,
+                    time_reset: None,
+                    uncommitted_blocks: Default::default(),
+                }
+            }));
+            describe_loss(&draft_restart(&reports, 0).unwrap().document, &reports)
+        };
+        let (base, unknown) = (Height(9), UNKNOWN_HEIGHT);
+        assert_eq!(describe_draft([base; 4]), None);
+        let intact = describe_draft([unknown, unknown, base, Height(8)]).unwrap();
+        assert!(intact.starts_with("POSSIBLE LOSS") && intact.contains("operators 2, 3 have"));
+        assert!(!describe_draft([unknown; 4]).unwrap().contains("is kept"));
+        for other in [base, unknown] {
+            let text = describe_draft([other, base, base, Height(10)]).unwrap();
+            assert!(text.starts_with("LOST: heights 10 to"), "{text}");
+        }
+    }
 
     #[test]
     fn refuse_to_run_as_another_user_than_the_node() {
