@@ -2,6 +2,7 @@
 
 import fcntl
 import json
+import os
 import shutil
 import subprocess
 import sys
@@ -9,7 +10,10 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import pytest
+
 PACKAGES_DIRECTORY = Path(__file__).parents[1]
+REPOSITORY = PACKAGES_DIRECTORY.parent
 COMMAND_TIMEOUT_S = 300
 
 JsonObject = dict[str, Any]
@@ -17,6 +21,12 @@ JsonObject = dict[str, Any]
 
 class CommandError(Exception):
     """A program exited with a status other than 0. The message has its output."""
+
+
+def require_programs(*names: str) -> None:
+    """Skips the test unless all programs are on PATH. In CI, it fails instead."""
+    if missing := [name for name in names if shutil.which(name) is None]:
+        (pytest.fail if os.environ.get("CI") else pytest.skip)(f"the test needs {missing} on PATH")
 
 
 def run_command(

@@ -7,7 +7,10 @@ use std::{
     time::Duration,
 };
 
-use futures_util::{FutureExt, future::BoxFuture};
+use futures_util::{
+    FutureExt,
+    future::{BoxFuture, try_join3},
+};
 use serde::{Deserialize, Serialize};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
@@ -23,6 +26,9 @@ use super::description::describe_request;
 
 /// Most bytes that are kept of each output stream.
 const MAX_OUTPUT_BYTES: u64 = 4096;
+/// How long the streams are read after the program has exited. A daemon that it has started, such as
+/// a shared SSH connection, may keep them open.
+const STREAM_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The command that signs for a key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,12 +46,14 @@ pub(crate) struct CommandSigner {
     pub(crate) public_key: PublicKey,
 }
 
-/// Returns the start of `stream` and discards the rest, so that its writer never blocks.
-async fn read_output(stream: Option<impl AsyncRead + Unpin>) -> io::Result<String> {
-    let (mut stream, mut bytes) = (stream.expect("the stream is piped"), Vec::new());
-    ((&mut stream).take(MAX_OUTPUT_BYTES).read_to_end(&mut bytes)).await?;
-    tokio::io::copy(&mut stream, &mut tokio::io::sink()).await?;
-    Ok(String::from_utf8_lossy(&bytes).trim().to_owned())
+/// Appends the start of `stream` to `bytes` and discards the rest, so that its writer never blocks.
+async fn read_output(
+    stream: Option<impl AsyncRead + Unpin>,
+    bytes: &mut Vec<u8>,
+) -> io::Result<u64> {
+    let mut stream = stream.expect("the stream is piped");
+    ((&mut stream).take(MAX_OUTPUT_BYTES).read_to_end(bytes)).await?;
+    tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
 }
 
 impl CommandKey {
@@ -75,13 +83,24 @@ impl CommandKey {
             }
         };
         let (stdout, stderr) = (child.stdout.take(), child.stderr.take());
-        let ((), output, diagnostic, status) = tokio::try_join!(
+        let (mut output, mut diagnostic) = (Vec::new(), Vec::new());
+        let exchange = try_join3(
             write_input,
-            read_output(stdout),
-            read_output(stderr),
-            child.wait()
-        )?;
-        Ok((status, output, diagnostic))
+            read_output(stdout, &mut output),
+            read_output(stderr, &mut diagnostic),
+        );
+        let wait_after_exit = child.wait().then(|_| tokio::time::sleep(STREAM_TIMEOUT));
+        tokio::select! {
+            biased;
+            result = exchange => drop(result?),
+            () = wait_after_exit => {}
+        }
+        let decode_text = |bytes: &[u8]| String::from_utf8_lossy(bytes).trim().to_owned();
+        Ok((
+            child.wait().await?,
+            decode_text(&output),
+            decode_text(&diagnostic),
+        ))
     }
 
     async fn request_signature(&self, input: String) -> Result<Signature, SigningError> {
