@@ -1,4 +1,4 @@
-# Prometheus alerting rules for a scrape job named "vidalia". See docs/operations.md.
+# Prometheus alerting rules for a scrape job named "vidalia". See docs/installation.md.
 groups:
   - name: vidalia
     rules:

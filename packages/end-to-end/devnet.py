@@ -47,7 +47,7 @@ class Devnet:
         return run_json_command(self.binary, *arguments, *options, "--json")
 
 
-def _build_binary() -> str:
+def build_binary() -> str:
     # With the features of the whole workspace, the build shares the libraries of `cargo test`.
     command = [
         "cargo",
@@ -66,7 +66,7 @@ def _build_binary() -> str:
     )
 
 
-def _reserve_ports(stack: ExitStack) -> int:
+def reserve_ports(stack: ExitStack) -> int:
     """Returns the first of `_PORT_COUNT` free ports. `stack` holds the port before it."""
     for first_port in _CANDIDATE_PORTS:
         try:
@@ -81,14 +81,14 @@ def _reserve_ports(stack: ExitStack) -> int:
 
 @contextmanager
 def start_devnet(directory: Path, binary: str | None = None, **sizes: int) -> Iterator[Devnet]:
-    devnet = Devnet(binary or _build_binary(), directory / "cluster")
+    devnet = Devnet(binary or build_binary(), directory / "cluster")
     with ExitStack() as stack:
         options = {
             "directory": devnet.directory,
             "operators": OPERATOR_COUNT,
             "receipts": RECEIPT_COUNT,
             "accounts": ACCOUNT_COUNT,
-            "base-port": _reserve_ports(stack),
+            "base-port": reserve_ports(stack),
             **sizes,
         }
         command = [
