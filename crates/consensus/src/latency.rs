@@ -95,9 +95,11 @@ impl Latency {
         }
     }
 
-    /// Returns the shortest recent write, which shows the time that no smaller block would save.
-    pub fn find_min_write_ms(&self) -> Option<u64> {
-        self.writes.find_percentile_ms(0)
+    /// Returns by how much two writes in succession have exceeded the shortest recent one, which
+    /// shows the time that no smaller block would save.
+    pub fn compute_write_excess_ms(&self) -> u64 {
+        let min_write_ms = self.writes.find_percentile_ms(0).unwrap_or(0);
+        self.sustained_write_ms.saturating_sub(min_write_ms)
     }
 
     pub fn estimate_write_ms(&self) -> u64 {

@@ -53,13 +53,15 @@ pub(crate) struct Leader {
     opening: Option<Multisignature>,
     ballot: Option<Ballot>,
     selector: Selector,
-    /// When the pace allows the next proposal.
-    next_proposal_ms: u64,
+    /// Whether the next proposal is due at `busy_proposal_ms`, and not at `idle_proposal_ms`.
+    pub is_busy: bool,
+    busy_proposal_ms: u64,
+    idle_proposal_ms: u64,
+    /// When the outstanding proposal is certified if its round takes as long as the previous one.
+    expected_certificate_ms: u64,
+    last_round_ms: u64,
     /// The period of the last block of this view whose commit the peers have been told.
     announced_period: Option<Period>,
-    batch_delay_ms: u16,
-    /// The pace at the last proposal.
-    interval_ms: u64,
 }
 
 impl Leader {
@@ -70,10 +72,12 @@ impl Leader {
             opening: None,
             ballot: None,
             selector: Selector::new(context, now_ms),
-            next_proposal_ms: 0,
+            is_busy: false,
+            busy_proposal_ms: 0,
+            idle_proposal_ms: 0,
+            expected_certificate_ms: 0,
+            last_round_ms: 0,
             announced_period: None,
-            batch_delay_ms: 0,
-            interval_ms: context.timing.round_ms,
         }
     }
 
@@ -132,7 +136,7 @@ impl Leader {
         let ballot = self.ballot.as_mut()?;
         let votes = context.try_aggregate(Statement::Vote(ballot.data), &mut ballot.votes)?;
         let ballot = self.ballot.take()?;
-        let (duration_ms, interval_ms) = (now_ms - ballot.sent_ms, self.interval_ms);
+        let duration_ms = now_ms - ballot.sent_ms;
         let wait_ms = ballot.batch_waits_ms.get(&ballot.last_voter).copied();
         let durations_ms = (duration_ms, wait_ms.unwrap_or(0).into());
         (self.selector).record_round(context, now_ms, votes.signers, durations_ms);
@@ -146,8 +150,7 @@ impl Leader {
                 }
             }
         }
-        self.batch_delay_ms =
-            u16::try_from(interval_ms.saturating_sub(duration_ms) / 2).unwrap_or(u16::MAX);
+        (self.last_round_ms, self.expected_certificate_ms) = (duration_ms, now_ms);
         Some(QuorumCertificate {
             data: ballot.data,
             votes,
@@ -164,7 +167,7 @@ impl Leader {
     /// Broadcasts the highest certificate, which commits requests, unless a proposal soon will.
     pub fn announce_commit(&self, context: &mut Context, now: Now, chain: &Chain) {
         if !self.should_skip_pacing(now)
-            && self.next_proposal_ms >= now.monotonic_ms + context.timing.min_certificate_gain_ms
+            && self.get_proposal_ms() >= now.monotonic_ms + context.timing.min_certificate_gain_ms
         {
             context.broadcast_message(Body::Certificate(chain.highest));
         }
@@ -172,14 +175,14 @@ impl Leader {
 
     /// Returns from when batches must be verified at once to reach the next proposal.
     pub fn get_preparation_ms(&self, context: &Context, now: Now) -> u64 {
-        let proposal_ms = u64::from(!self.should_skip_pacing(now)) * self.next_proposal_ms;
-        proposal_ms.saturating_sub(context.timing.tick_ms)
+        let proposal_ms = u64::from(!self.should_skip_pacing(now)) * self.get_proposal_ms();
+        (proposal_ms.max(self.expected_certificate_ms)).saturating_sub(context.timing.tick_ms)
     }
 
     pub fn get_deadline_ms(&self) -> u64 {
         self.ballot
             .as_ref()
-            .map_or(self.next_proposal_ms, |ballot| ballot.resend_ms)
+            .map_or(self.get_proposal_ms(), |ballot| ballot.resend_ms)
     }
 
     /// Returns a new proposal, which has been broadcast, if one is possible and due.
@@ -207,7 +210,7 @@ impl Leader {
         }
         let (round, new_views) = (self.round.get_next(), self.opening?);
         let is_opening = parent.data.round.get_next() != round;
-        let is_due = self.should_skip_pacing(now) || now.monotonic_ms >= self.next_proposal_ms;
+        let is_due = self.should_skip_pacing(now) || now.monotonic_ms >= self.get_proposal_ms();
         if !is_due || parent.data.round >= round || (is_opening && round.index > MAX_OPENING_INDEX)
         {
             return None;
@@ -225,7 +228,6 @@ impl Leader {
             block: Arc::new(block),
             abbreviation: None,
             opening,
-            batch_delay_ms: self.batch_delay_ms,
             needs_report: self.selector.needs_reports(context, now.monotonic_ms),
         };
         proposal.send_abbreviated(
@@ -239,7 +241,7 @@ impl Leader {
             self.announced_period = Some(Period::from_timestamp(committed.timestamp_ms));
         }
         self.round = round;
-        self.schedule_proposal(context, now, inputs.lanes);
+        self.schedule_proposal(context, now);
         self.ballot = Some(Ballot {
             proposal: proposal.clone(),
             data,
@@ -253,15 +255,22 @@ impl Leader {
         Some(proposal)
     }
 
-    /// Proposals fall on multiples of the interval and on each period boundary. A doubled interval
-    /// still keeps the commit rate that voters require.
-    fn schedule_proposal(&mut self, context: &Context, now: Now, lanes: &Lanes) {
-        let timing = &context.timing;
-        let is_doubled = lanes.has_long_rounds && 2 * timing.round_ms <= timing.timeout_ms / 3;
-        self.interval_ms = timing.round_ms << u32::from(is_doubled);
+    /// Idle proposals fall on multiples of the round interval and on each period boundary. A busy one
+    /// follows its predecessor after half an interval, or as soon as that is certified.
+    fn schedule_proposal(&mut self, context: &Context, now: Now) {
+        let (timing, now_ms) = (&context.timing, now.monotonic_ms);
         let until_boundary_ms = Period::from_timestamp(now.unix_ms).get_end_ms() - now.unix_ms;
-        self.next_proposal_ms = now.monotonic_ms
-            + (self.interval_ms - now.unix_ms % self.interval_ms).min(until_boundary_ms);
+        self.idle_proposal_ms =
+            now_ms + (timing.round_ms - now.unix_ms % timing.round_ms).min(until_boundary_ms);
+        self.busy_proposal_ms = now_ms + timing.round_ms.div_ceil(2).min(until_boundary_ms);
+        self.expected_certificate_ms = now_ms + self.last_round_ms;
+    }
+
+    fn get_proposal_ms(&self) -> u64 {
+        match self.is_busy {
+            true => self.busy_proposal_ms,
+            false => self.idle_proposal_ms,
+        }
     }
 
     /// Returns the block for `round` and whether its parent is final, if the ancestry is known.

@@ -23,6 +23,9 @@ const MIN_LANE_BYTES: usize = 4 * MAX_BATCH_BYTES;
 /// The limits on bytes in flight derive from this multiple of the measured capacity. A third of the
 /// quotas may be unused, and only half of a quota may wait for verification and reports.
 const CAPACITY_HEADROOM_PERCENT: u64 = 250;
+/// Rounds from the verification of a batch to its commit: up to two for its reports and the next
+/// proposal, two for the votes, and one for a block that is empty.
+const WINDOW_ROUNDS: u64 = 5;
 pub(crate) const MAX_RUNNING_JOBS: usize = 4;
 /// Committed but unexecuted blocks at which an operator accepts no more, which bounds its memory.
 /// At half as many it stops voting.
@@ -104,7 +107,7 @@ impl LaneLimits {
             min_service_ms: (3 * timing.round_ms * member_count as u64)
                 .div_ceil(MAX_BLOCK_BATCHES as u64),
         };
-        limits.set_capacity(timing, bytes_per_second);
+        limits.set_capacity(timing, bytes_per_second, 0);
         assert!(
             limits.batch_bytes <= limits.quota_bytes / 2 && limits.quota_bytes <= limits.lane_bytes,
             "expected a quota of at least two batches and at most lane_bytes in {limits:?}"
@@ -116,16 +119,20 @@ impl LaneLimits {
     /// most the ordering rate.
     ///
     /// The backlog holds `Timing::window_ms` of it, which outlasts the `Retry-After` of a refusal. The
-    /// limits on bytes in flight have `CAPACITY_HEADROOM_PERCENT`, up to the ordering rate.
-    pub fn set_capacity(&mut self, timing: &Timing, capacity: u64) {
+    /// limits on bytes in flight have `CAPACITY_HEADROOM_PERCENT`, up to the ordering rate, and hold at
+    /// least `WINDOW_ROUNDS` times `block_interval_ms`, so that slow rounds do not lower the rate.
+    pub fn set_capacity(&mut self, timing: &Timing, capacity: u64, block_interval_ms: u64) {
         let (member_count, max_rate) = (self.member_count, self.bytes_per_second);
         let rate =
             (capacity.saturating_mul(CAPACITY_HEADROOM_PERCENT) / 100).clamp(capacity, max_rate);
-        let compute_window =
-            |rate| compute_bytes(rate, timing.window_ms).clamp(2 * member_count, MAX_STORED_BYTES);
-        self.window_bytes = compute_window(rate);
+        let compute_window = |rate, duration_ms| {
+            compute_bytes(rate, duration_ms).clamp(2 * member_count, MAX_STORED_BYTES)
+        };
+        let window_ms =
+            (WINDOW_ROUNDS * block_interval_ms).clamp(timing.window_ms, timing.max_window_ms);
+        self.window_bytes = compute_window(rate, window_ms);
         self.quota_bytes = self.window_bytes / member_count;
-        self.backlog_bytes = compute_window(capacity) / member_count;
+        self.backlog_bytes = compute_window(capacity, timing.window_ms) / member_count;
         self.own_batch_bytes =
             (compute_bytes(rate, timing.max_batch_ms) / member_count).min(self.batch_bytes);
         // The cost of a signature rises steeply in smaller jobs.

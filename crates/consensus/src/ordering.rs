@@ -15,7 +15,7 @@ use crate::{
 const MAX_UNCOMMITTED_VIEWS: u64 = 3;
 /// Rounds after which a view has committed a block, unless it is opened again.
 const ROUNDS_UNTIL_COMMIT: u64 = 2;
-/// The hold time falls by this percentage of the elapsed time.
+/// The hold time and the wait for reports fall by this percentage of the elapsed time.
 const HOLD_DECAY_PERCENT: u64 = 40;
 
 /// Returns whether a block of `round` may have batches, if the last committed one is of
@@ -55,8 +55,9 @@ pub(crate) struct Selector {
     excess_bytes: usize,
     /// Bitmap of the members that formed the last quorum, and will probably form the next.
     pub last_quorum: u128,
-    /// How long a ready batch waits for the reports of that quorum.
+    /// How long a ready batch waits for the reports of that quorum, as of `certified_ms`.
     grace_ms: u64,
+    certified_ms: u64,
 }
 
 impl Selector {
@@ -69,6 +70,7 @@ impl Selector {
             excess_bytes: 0,
             last_quorum: 0,
             grace_ms: context.timing.repair_grace_ms,
+            certified_ms: now_ms,
         }
     }
 
@@ -89,8 +91,12 @@ impl Selector {
         let hold_ms = (self.get_hold_ms(now_ms) + excess_ms).min(timing.hold_limit_ms.end);
         self.hold_end_ms = now_ms + hold_ms * 100 / HOLD_DECAY_PERCENT;
         self.last_quorum = signers;
+        let elapsed_ms = now_ms - std::mem::replace(&mut self.certified_ms, now_ms);
         self.grace_ms = (2 * duration_ms)
-            .max(self.grace_ms * 7 / 8)
+            .max(
+                self.grace_ms
+                    .saturating_sub(elapsed_ms * HOLD_DECAY_PERCENT / 100),
+            )
             .clamp(min_ms, 2 * min_ms);
     }
 
@@ -134,7 +140,7 @@ impl Selector {
             .skip_while(move |(sequence, _, _)| *sequence <= ordered_sequence)
             .take_while(move |(sequence, _, slot)| {
                 // Voters receive a large batch at very different times.
-                let is_small = slot.weight <= context.limits.quota_bytes / 2;
+                let is_small = slot.weight <= context.limits.own_batch_bytes * 5 / 2;
                 let is_aged = now_ms >= slot.held_ms + self.get_hold_ms(now_ms);
                 Some(*sequence) <= reported_sequence
                     || slot.ready_ms.is_some_and(|ms| now_ms >= ms + self.grace_ms)

@@ -40,8 +40,6 @@ pub struct Proposal {
     pub abbreviation: Option<Box<Abbreviation>>,
     /// Required unless the block's round directly follows its parent's.
     pub opening: Option<Box<Opening>>,
-    /// How long a lane can wait before it sends a batch, and still reach the next block.
-    pub batch_delay_ms: u16,
     /// Asks for a `Report` with the vote.
     pub needs_report: bool,
 }
@@ -60,7 +58,6 @@ struct EncodedProposal {
     batches: Vec<(OperatorId, BatchName)>,
     block_hash: Option<BlockHash>,
     opening: Option<Box<Opening>>,
-    batch_delay_ms: u16,
     needs_report: bool,
 }
 
@@ -79,7 +76,6 @@ impl BorshSerialize for Proposal {
             batches: references.enumerate().map(encode_reference).collect(),
             block_hash: abbreviation.map(|abbreviation| abbreviation.block_hash),
             opening: self.opening.clone(),
-            batch_delay_ms: self.batch_delay_ms,
             needs_report: self.needs_report,
         };
         encoded.serialize(writer)
@@ -116,7 +112,6 @@ impl BorshDeserialize for Proposal {
                 })
             }),
             opening: encoded.opening,
-            batch_delay_ms: encoded.batch_delay_ms,
             needs_report: encoded.needs_report,
         })
     }

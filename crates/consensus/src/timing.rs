@@ -47,7 +47,7 @@ pub(crate) struct Timing {
     /// can prevent.
     pub quorum_report_timeout_ms: u64,
 
-    /// Least time between two proposals.
+    /// Time between two proposals without requests. With requests it may be half as long.
     pub round_ms: u64,
     /// Longest time between two runs of the timers that have no deadline of their own, and longest
     /// wait of a batch for others with which it is verified.
@@ -87,16 +87,20 @@ pub(crate) struct Timing {
     /// Time after a restart in which peers return the own lane's unordered batches.
     pub lane_restart_ms: u64,
 
-    /// The window holds at most this much time of the ordering rate.
+    /// The window holds this much time of the ordering rate, and up to `max_window_ms` while rounds are slow.
     pub window_ms: u64,
+    pub max_window_ms: u64,
     /// An operator sheds its clients if its commits wait this long for their execution, for this long.
     pub shedding_delay_ms: u64,
     pub shedding_ms: u64,
     /// The window closes while a committed block has waited this long for its execution.
     pub max_execution_delay_ms: u64,
-    /// An operator is saturated while batches wait this long for their verification.
+    /// An operator is saturated once verification or execution has been behind for this long. The queue
+    /// that a pause of its machine leaves is gone sooner.
+    pub min_saturation_ms: u64,
+    /// Verification is behind while batches wait this long for it.
     pub max_verification_delay_ms: u64,
-    /// An operator is saturated after a write that takes this much longer than the shortest recent one.
+    /// An operator is saturated after two writes that each take this much longer than the shortest recent one.
     pub max_write_excess_ms: u64,
     /// Time over which the committed rate and the capacity are measured.
     pub load_ms: u64,
@@ -177,16 +181,18 @@ impl Timing {
             lane_restart_ms: 7 * step_ms,
 
             window_ms: timeout_ms * 5 / 3,
+            max_window_ms: timeout_ms * 5,
             shedding_delay_ms: timeout_ms * 2 / 5,
             shedding_ms: PERIOD_MS / 4,
             max_execution_delay_ms: timeout_ms / 2,
             max_write_excess_ms: timeout_ms.max(PERIOD_MS * 3 / 10) / 5,
+            min_saturation_ms: timeout_ms / 4,
             max_verification_delay_ms: PERIOD_MS / 10,
             load_ms: PERIOD_MS,
             max_batch_ms: timeout_ms / 3,
             job_ms: PERIOD_MS / 100..PERIOD_MS / 40,
-            max_allowance_ms: 3 * round_ms,
-            batch_interval_ms: round_ms / 2..2 * round_ms,
+            max_allowance_ms: 6 * round_ms,
+            batch_interval_ms: (2 * round_ms).div_ceil(3)..2 * round_ms,
             slow_round_ms: round_ms * 3 / 2,
             hold_limit_ms: 3 * step_ms..4 * step_ms,
             demotion_ms: 15 * PERIOD_MS,

@@ -90,7 +90,7 @@ impl Rules {
 )]
 #[serde(deny_unknown_fields, default)]
 pub struct Parameters {
-    /// Least time between two proposals.
+    /// Time between two proposals while no request waits. Otherwise it may be half as long.
     pub round_interval_ms: u64,
     /// Time without a commit after which an operator complains about the leader.
     pub leader_timeout_ms: u64,

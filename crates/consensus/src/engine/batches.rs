@@ -110,6 +110,14 @@ impl Consensus {
         (self.capacity).update_estimate(&mut self.context, now_ms, &self.peers, observed);
     }
 
+    /// A leader halves its interval while requests wait, unless processors are what they wait for.
+    pub(super) fn update_pace(&mut self) {
+        if let Some(leader) = &mut self.leader {
+            leader.is_busy =
+                self.lanes.has_pending_batches() && !self.capacity.is_limited(&self.context);
+        }
+    }
+
     pub(super) fn start_verification(&mut self, now: Now) {
         let now_ms = now.monotonic_ms;
         let preparation_ms =
@@ -218,10 +226,9 @@ impl Consensus {
             }
         }
         let parent_ms = std::mem::replace(&mut self.last_timestamp_ms, commit.block.timestamp_ms);
-        let allowance = self
-            .context
-            .limits
-            .compute_allowance(commit.block.timestamp_ms.saturating_sub(parent_ms));
+        let interval_ms = commit.block.timestamp_ms.saturating_sub(parent_ms);
+        self.capacity.record_block(&self.context, interval_ms);
+        let allowance = self.context.limits.compute_allowance(interval_ms);
         let is_full = byte_count >= allowance || commit.batches.len() == MAX_BLOCK_BATCHES;
         self.lanes.record_block(&self.context, now_ms, byte_count);
         let queueing_ms = u64::from(self.lanes.load_percent >= SATURATING_LOAD_PERCENT)

@@ -291,19 +291,10 @@ impl Consensus {
         let Proposal {
             block,
             opening,
-            batch_delay_ms,
             needs_report,
             ..
         } = proposal;
         let now_ms = now.monotonic_ms;
-        // While the leader waits for reports, no batch reaches the next block, so the vote gets the link first.
-        let write_ms = self.latency.estimate_write_ms();
-        let vote_ms = u64::from(needs_report) * (write_ms + self.context.timing.tick_ms);
-        self.own_lane.schedule_cut(
-            (&self.context, &self.lanes),
-            block.round,
-            now_ms + vote_ms.max(batch_delay_ms.into()),
-        );
         self.lanes
             .set_required(block.batches.iter().map(|reference| reference.digest));
         self.scheduler.update_required(&self.lanes);

@@ -565,6 +565,7 @@ impl Consensus {
     }
 
     fn advance_leader(&mut self, now: Now) {
+        self.update_pace();
         if let Some(certificate) = self
             .leader
             .as_mut()
@@ -574,11 +575,8 @@ impl Consensus {
             if self.has_ended() {
                 return (self.context).broadcast_message(Body::Certificate(certificate));
             }
-            if let Some(leader) = self
-                .leader
-                .as_ref()
-                .filter(|_| has_committed_requests && !self.lanes.has_long_rounds)
-            {
+            self.update_pace();
+            if let Some(leader) = self.leader.as_ref().filter(|_| has_committed_requests) {
                 leader.announce_commit(&mut self.context, now, &self.chain);
             }
         }

@@ -26,13 +26,12 @@ impl Consensus {
             tracing::debug!(duration_ms, "slow log write");
         }
         let now_ms = self.last_poll.monotonic_ms;
-        let min_write_ms = self.latency.find_min_write_ms().unwrap_or(duration_ms);
-        self.capacity.record_write(
+        (self.latency).record_write(&self.context, now_ms, duration_ms);
+        (self.capacity).record_write(
             &self.context,
             now_ms,
-            duration_ms.saturating_sub(min_write_ms),
+            self.latency.compute_write_excess_ms(),
         );
-        (self.latency).record_write(&self.context, now_ms, duration_ms);
         self.due_report = self.unsynced_report.take().or(self.due_report);
     }
 

@@ -23,8 +23,12 @@ pub(crate) struct Capacity {
     samples: VecDeque<(u64, u64)>,
     /// When this operator or the quorum was last saturated.
     limited_ms: u64,
-    /// Until when an unusually slow write counts as saturation.
+    /// Until when unusually slow writes count as saturation.
     slow_write_end_ms: u64,
+    /// A moving average of the time between the timestamps of committed blocks.
+    block_interval_ms: u64,
+    /// Since when verification or execution has been behind.
+    queue_start_ms: Option<u64>,
     /// Whether work waits for this operator's processors or disk.
     pub is_saturated: bool,
 }
@@ -36,15 +40,28 @@ impl Capacity {
             samples: VecDeque::from([(now_ms, 0)]),
             limited_ms: now_ms,
             slow_write_end_ms: 0,
+            block_interval_ms: 0,
+            queue_start_ms: None,
             is_saturated: false,
         }
     }
 
-    /// Records a write that took `excess_ms` longer than the quickest recent one.
+    /// Records that the last two writes each took `excess_ms` longer than the quickest recent one.
     pub fn record_write(&mut self, context: &Context, now_ms: u64, excess_ms: u64) {
         if excess_ms > context.timing.max_write_excess_ms {
             self.slow_write_end_ms = now_ms + context.timing.timeout_ms / 2;
         }
+    }
+
+    /// Records a commit of a block that follows its parent by `interval_ms`.
+    pub fn record_block(&mut self, context: &Context, interval_ms: u64) {
+        let interval_ms = interval_ms.min(context.timing.window_ms);
+        self.block_interval_ms = (3 * self.block_interval_ms + interval_ms) / 4;
+    }
+
+    /// Returns whether the estimate has not yet recovered from a saturation.
+    pub fn is_limited(&self, context: &Context) -> bool {
+        self.bytes_per_second < context.limits.bytes_per_second
     }
 
     /// Returns whether some peer is saturated, and the voters with spare capacity are no quorum.
@@ -67,7 +84,9 @@ impl Capacity {
         (processed_bytes, has_queue): (u64, bool),
     ) {
         let timing = &context.timing;
-        self.is_saturated = has_queue || now_ms < self.slow_write_end_ms;
+        self.queue_start_ms = has_queue.then(|| self.queue_start_ms.unwrap_or(now_ms));
+        self.is_saturated = now_ms < self.slow_write_end_ms
+            || (self.queue_start_ms).is_some_and(|ms| now_ms >= ms + timing.min_saturation_ms);
         if (self.samples.back()).is_some_and(|(ms, _)| now_ms < ms + timing.round_ms) {
             return;
         }
@@ -87,6 +106,8 @@ impl Capacity {
         };
         let max_rate = context.limits.bytes_per_second;
         self.bytes_per_second = rate.clamp(max_rate.div_ceil(MIN_RATE_DIVISOR), max_rate);
-        context.limits.set_capacity(timing, self.bytes_per_second);
+        // Under saturation, a larger window would only lengthen the rounds further.
+        let interval_ms = u64::from(!self.is_limited(context)) * self.block_interval_ms;
+        (context.limits).set_capacity(timing, self.bytes_per_second, interval_ms);
     }
 }

@@ -7,7 +7,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use vidalia_crypto::SigningKey;
 use vidalia_types::{
-    BATCH_NAMESPACE, Batch, BatchHeader, Epoch, Now, OperatorId, ParsedBatch, RegistryId, Round,
+    BATCH_NAMESPACE, Batch, BatchHeader, Epoch, Now, OperatorId, ParsedBatch, RegistryId,
     hash_parts, split_payload,
 };
 
@@ -20,9 +20,7 @@ use crate::{
 
 /// A request waits for its batch for at most this fraction of the lane's commit latency. Each batch
 /// costs a packet to every peer, so a loaded registry sends fewer and larger ones.
-const BATCHES_PER_COMMIT_LATENCY: u64 = 5;
-/// The committed part of the ordering rate from which a lane sends in every second round.
-const ALTERNATING_LOAD_PERCENT: usize = 40;
+const BATCHES_PER_COMMIT_LATENCY: u64 = 6;
 
 /// Returns the batch at `sequence` of `lane` with `payload`, signed by `key`.
 pub fn sign_batch(
@@ -44,10 +42,6 @@ pub fn sign_batch(
     }
 }
 
-fn skips_rounds(lanes: &Lanes) -> bool {
-    lanes.load_percent >= ALTERNATING_LOAD_PERCENT
-}
-
 fn get_sequence(batch: &ParsedBatch) -> u64 {
     batch.get_batch().header.sequence
 }
@@ -62,7 +56,6 @@ pub(crate) struct OwnLane {
     restored: VecDeque<Arc<ParsedBatch>>,
     first_cut_ms: u64,
     next_cut_ms: u64,
-    earliest_cut_ms: u64,
 }
 
 impl OwnLane {
@@ -75,7 +68,6 @@ impl OwnLane {
             restored: VecDeque::new(),
             first_cut_ms,
             next_cut_ms: first_cut_ms,
-            earliest_cut_ms: first_cut_ms,
         }
     }
 
@@ -208,24 +200,6 @@ impl OwnLane {
         free_bytes.min(limits.lane_bytes.saturating_sub(self.backlog.total_bytes))
     }
 
-    /// Aligns the next batch with the leader's `round`, so that it arrives just before a proposal. In a
-    /// busy registry, half of the lanes use the even rounds and half the odd ones.
-    pub fn schedule_cut(
-        &mut self,
-        (context, lanes): (&Context, &Lanes),
-        round: Round,
-        cut_ms: u64,
-    ) {
-        if !skips_rounds(lanes)
-            || lanes.has_long_rounds
-            || context
-                .own_member
-                .is_some_and(|own| own as u64 % 2 == round.index % 2)
-        {
-            self.next_cut_ms = self.next_cut_ms.min(cut_ms).max(self.earliest_cut_ms);
-        }
-    }
-
     pub fn get_deadline_ms(&self) -> u64 {
         self.next_cut_ms
     }
@@ -244,12 +218,8 @@ impl OwnLane {
         if is_due {
             let bounds_ms = &context.timing.batch_interval_ms;
             let latency_ms = own.map_or(0, |own| lanes.lanes[own].commit_latency_ms);
-            self.earliest_cut_ms = now_ms
+            self.next_cut_ms = now_ms
                 + (latency_ms / BATCHES_PER_COMMIT_LATENCY).clamp(bounds_ms.start, bounds_ms.end);
-            let skipped_ms = u64::from(skips_rounds(lanes)) * context.timing.round_ms;
-            self.next_cut_ms = self
-                .earliest_cut_ms
-                .max(now_ms + context.timing.slow_round_ms + skipped_ms);
             self.backlog.review_deferred_requests((context, lanes), now);
         }
         let max_bytes = context.limits.own_batch_bytes;

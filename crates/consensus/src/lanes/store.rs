@@ -18,9 +18,6 @@ use crate::{
     peers::Peers,
 };
 
-/// Bound on the committed part of the ordering rate times the active part of the lanes.
-const LONG_ROUND_LOAD_PERCENT: usize = 60;
-
 pub(crate) struct Slot {
     pub batch: Arc<ParsedBatch>,
     pub held_ms: u64,
@@ -204,9 +201,6 @@ pub(crate) struct Lanes {
     committed_blocks: VecDeque<(u64, usize)>,
     /// The part of the ordering rate that they used.
     pub load_percent: usize,
-    /// Whether the leader proposes at half its pace, because its packets would saturate it. That lengthens
-    /// commits, which only the quotas of nearly all lanes can cover.
-    pub has_long_rounds: bool,
     /// Set while execution is behind.
     pub is_window_closed: bool,
     /// The weight of all batches that have become ready, or have committed before that.
@@ -237,7 +231,6 @@ impl Lanes {
             max_lane_bytes: context.limits.lane_bytes,
             committed_blocks: VecDeque::new(),
             load_percent: 0,
-            has_long_rounds: false,
             forked_bytes: 0,
             is_window_closed: false,
             processed_bytes: 0,
@@ -304,6 +297,11 @@ impl Lanes {
                 self.processed_bytes += slot.weight as u64;
             }
         }
+    }
+
+    /// Returns whether a lane that is not throttled holds an uncommitted batch.
+    pub fn has_pending_batches(&self) -> bool {
+        self.byte_count > self.forked_bytes
     }
 
     /// Returns whether the current proposal waits for the batch with `digest`.
@@ -445,13 +443,6 @@ impl Lanes {
         let total_bytes: usize = self.committed_blocks.iter().map(|(_, bytes)| bytes).sum();
         self.load_percent =
             100 * total_bytes / context.limits.compute_ordered_bytes(load_ms).max(1);
-        let commits_ms = self
-            .lanes
-            .iter()
-            .filter_map(|lane| lane.find_commit_ms(lane.committed_sequence));
-        let active_count = commits_ms.filter(|ms| now_ms < ms + load_ms).count();
-        self.has_long_rounds =
-            self.load_percent * active_count >= LONG_ROUND_LOAD_PERCENT * self.lanes.len();
     }
 
     /// Applies `change` to the slots of `lane`, and updates what is derived from them.

@@ -93,7 +93,6 @@ fn refuse_to_decode_proposal_above_the_batch_limit() {
             block: block.clone().into(),
             abbreviation: Some(abbreviation.into()),
             opening: None,
-            batch_delay_ms: 0,
             needs_report: false,
         });
         assert!(bytes.len() < Channel::Control.get_max_message_bytes());

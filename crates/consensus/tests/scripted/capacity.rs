@@ -106,11 +106,16 @@ fn admit_the_processed_rate_and_no_less_however_long_a_quorum_reports_saturation
 }
 
 #[test]
-fn shrink_limits_after_an_unusually_slow_write_but_not_on_a_constantly_slow_disk() {
-    for (writes_ms, expected_saturation) in [([5, 5], false), ([400, 500], false), ([5, 245], true)]
-    {
+fn shrink_limits_after_unusually_slow_writes_but_not_after_one_or_on_a_constantly_slow_disk() {
+    for (writes_ms, expected_saturation) in [
+        ([5, 5, 5], false),
+        ([400, 500, 500], false),
+        ([5, 5, 245], false),
+        ([5, 245, 245], true),
+    ] {
         let mut registry = LoadedRegistry::start();
         for duration_ms in writes_ms {
+            registry.run_rounds(6, &[0, 1, 2], &[]);
             (registry.harness.consensus).record_persist_duration(duration_ms);
         }
         let actual = registry.run_rounds(2, &[0, 1, 2], &[]);
@@ -128,7 +133,10 @@ fn report_saturation_while_verification_or_execution_is_behind() {
         let mut registry = LoadedRegistry::start();
         let harness = &mut registry.harness;
         (harness.is_verifier_stalled, harness.is_execution_stalled) = stalled_flags;
-        registry.run_rounds(8, &[0, 1, 2], &[]);
+        // A pause of the machine leaves such a queue too.
+        registry.run_rounds(3, &[0, 1, 2], &[]);
+        assert!(!registry.is_reporting_saturation());
+        registry.run_rounds(7, &[0, 1, 2], &[]);
         assert_eq!(
             registry.is_reporting_saturation(),
             stalled_flags != (false, false)

@@ -328,7 +328,7 @@ fn send_half_a_quota_before_peers_report_and_the_rest_before_a_commit() {
 
 #[test]
 fn send_fewer_batches_after_a_slow_commit() {
-    for (delay_count, expected_count) in [(1, 10), (10, 5)] {
+    for (delay_count, expected_count) in [(1, 10), (11, 5)] {
         let mut harness = Harness::start_fresh(3);
         harness.consensus.submit_request(&build_request(0, 0));
         let parent = harness.extend_chain(None, delay_count, 100);
@@ -500,11 +500,23 @@ fn excuse_a_queue_but_no_omitted_lane_while_the_registry_is_busy() {
 }
 
 #[test]
-fn send_in_every_second_round_while_the_registry_is_busy() {
+fn send_in_every_round_while_the_registry_is_busy() {
     let counts = [1_000, 10_000]
         .map(|padding| count_sent_batches(&mut run_loaded_rounds(30, padding, 0, 3), 0));
-    // The load takes 16 rounds to show.
-    assert_eq!(counts, [30, 16 + 14 / 2]);
+    assert_eq!(counts, [30, 30]);
+}
+
+/// The idle capacity holds five batches, and thrice as many bytes at most.
+#[test]
+fn enlarge_the_window_to_five_rounds_while_rounds_are_slow() {
+    for (interval_ms, expected_count) in [(100, 5), (200, 5), (400, 10), (1_000, 14)] {
+        let mut harness = Harness::start_with_rate(3, RATE);
+        harness.extend_chain(None, 25, interval_ms);
+        for sequence in 1..=20 {
+            harness.deliver_message(1, Body::Batch(build_large_batch(1, sequence)));
+        }
+        assert_eq!(harness.read_held_sequences()[1], expected_count);
+    }
 }
 
 #[test]

@@ -101,7 +101,6 @@ pub fn build_proposal(block: &Block, opening: Option<Opening>) -> Body {
         block: Arc::new(block.clone()),
         abbreviation: None,
         opening: opening.map(Box::new),
-        batch_delay_ms: 0,
         needs_report: false,
     })
 }

@@ -106,20 +106,21 @@ fn order_quiet_lane_beside_flood_within_rate() {
     harness.deliver_message(2, Body::Batch(build_batch(2, 1, &build_request(1, 0))));
     open_view(&mut harness);
     let block = take_proposal(&mut harness).unwrap();
-    // Three round intervals at 100,000 requests/s allow 4,170,000 bytes, and the last batch may end beyond.
-    assert_eq!((block.batches.len(), count_batches(&block, 2)), (29, 1));
+    // Six round intervals at 100,000 requests/s allow 8,340,000 bytes, and the last batch may end beyond.
+    assert_eq!((block.batches.len(), count_batches(&block, 2)), (57, 1));
 }
 
 #[test]
 fn order_batches_within_equal_share_before_large_ones() {
     let mut harness = Harness::start_fresh(0);
     let large = build_request(0, 150_000);
-    harness.advance_time(1_000);
+    open_view(&mut harness);
+    let opening = take_proposal(&mut harness).unwrap();
+    harness.advance_time(300);
     for (lane, sequence) in (1..=2).flat_map(|lane| (1..=60).map(move |index| (lane, index))) {
         harness.deliver_message(lane, Body::Batch(build_batch(lane, sequence, &large)));
     }
-    deliver_new_views(&mut harness, 1..3);
-    let block = take_proposal(&mut harness).unwrap();
+    let block = finish_round(&mut harness, &opening);
     for sequence in 1..=3 {
         harness.deliver_message(
             3,
@@ -243,8 +244,8 @@ fn charge_excess_of_last_batch_to_next_block() {
         harness.advance_time(flood_age_ms);
         deliver_new_views(&mut harness, 1..3);
         let mut block = take_proposal(&mut harness).unwrap();
-        // The first block has the allowance of three round intervals.
-        let (start_ms, mut batch_count) = (block.timestamp_ms - 300, block.batches.len());
+        // The first block has the allowance of six round intervals.
+        let (start_ms, mut batch_count) = (block.timestamp_ms - 600, block.batches.len());
         for _ in 0..10 {
             block = finish_round(&mut harness, &block);
             batch_count += block.batches.len();
@@ -385,23 +386,31 @@ fn order_one_batch_of_forked_lanes_in_the_middle_of_each_period() {
 }
 
 #[test]
-fn propose_at_half_the_pace_near_the_ordering_rate() {
-    for (padding, expected_interval_ms) in [(10_000, 100), (40_000, 200)] {
-        let mut harness = Harness::start_with_rate(0, 4_000);
+fn halve_the_interval_while_batches_wait_unless_the_quorum_is_saturated() {
+    for (has_batches, is_saturated, expected_ms) in
+        [(false, false, 100), (true, false, 50), (true, true, 100)]
+    {
+        let mut harness = Harness::start_fresh(0);
         open_view(&mut harness);
         let (mut block, mut timestamps_ms) = (take_proposal(&mut harness).unwrap(), Vec::new());
-        for sequence in 1..=30 {
-            for lane in 1..4 {
-                harness.deliver_message(
-                    lane,
-                    Body::Batch(build_batch(lane, sequence, &build_request(0, padding))),
-                );
+        for sequence in 1..=9 {
+            for peer in 1..4 {
+                let progress = Progress {
+                    held_sequences: vec![0, sequence, 0, 0],
+                    is_voting: true,
+                    is_saturated,
+                    ..Progress::default()
+                };
+                harness.deliver_message(peer, Body::Progress(progress));
+            }
+            if has_batches {
+                let batch = build_batch(1, sequence, &build_request(0, 0));
+                harness.deliver_message(1, Body::Batch(batch));
             }
             block = finish_round(&mut harness, &block);
             timestamps_ms.push(block.timestamp_ms);
         }
-        let intervals_ms = timestamps_ms.windows(2).map(|pair| pair[1] - pair[0]);
-        assert_eq!(intervals_ms.max(), Some(expected_interval_ms));
+        assert_eq!(timestamps_ms[8] - timestamps_ms[4], 4 * expected_ms);
     }
 }
 
@@ -422,11 +431,11 @@ fn let_small_batch_wait_only_for_due_batches_of_a_flood() {
         block = finish_round(&mut harness, &block);
         references.extend(&block.batches);
     }
-    // An equal share carries 23 large batches in 1 s.
+    // An equal share carries 23 large batches in 1 s, and the first block has taken 28 of each lane.
     let index = references
         .iter()
         .position(|reference| reference.lane.0 == 3);
-    assert!(index.is_some_and(|index| index <= 2 * 23), "{index:?}");
+    assert!(index.is_some_and(|index| index <= 2 * 28), "{index:?}");
 }
 
 /// Operator 2 votes but does not report the large batch, which is ready through operator 3.

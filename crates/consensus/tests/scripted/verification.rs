@@ -85,7 +85,6 @@ fn verify_batches_of_proposal_before_earlier_ones() {
         abbreviation: None,
         block: Arc::new(block.clone()),
         opening: None,
-        batch_delay_ms: 0,
         needs_report: false,
     };
     enqueue_message(&mut harness, 0, Body::Proposal(proposal));

@@ -225,12 +225,17 @@ fn commit_no_final_block_above_the_cancellation_of_its_switch() -> Result<(), Vi
             false => Delivery::Deliver,
         });
         cluster.run_for(10_000)?;
+        let frontend = cluster.get_frontend(OBSERVER).unwrap();
+        let get_max_height =
+            || vidalia_governance::compute_max_final_height(frontend.get_executed_height());
+        // The proposal must not cancel the switch before the run below has begun.
+        cluster.run_until(40_000, |_| {
+            frontend.get_executed_height().0 + 100 < get_max_height().0
+        })?;
         let added = cluster.create_newcomer();
         cluster.propose_membership(&[added].into(), &OperatorSet::new());
         cluster.run_for(2_000)?;
-        let frontend = cluster.get_frontend(OBSERVER).unwrap();
-        let max_height =
-            vidalia_governance::compute_max_final_height(frontend.get_executed_height());
+        let max_height = get_max_height();
         cluster.run_until(40_000, |_| {
             frontend.get_executed_height().0 + block_count >= max_height.0
         })?;

@@ -141,7 +141,6 @@ fn encode_consensus_messages() -> Samples {
                 view_certificate: COMPLAINTS,
                 new_views: VOTES,
             })),
-            batch_delay_ms: 24,
             needs_report: true,
         }),
         Body::Vote {
