@@ -1,5 +1,7 @@
 //! Verified block proofs. They need no committee, and with a nonce no clock.
 
+use std::time::Duration;
+
 use futures_util::{StreamExt, TryStreamExt, stream};
 use vidalia_types::{
     Acknowledgment, BlockRecord, Height, Nonce, ReceiptId,
@@ -21,6 +23,11 @@ use crate::{
 /// Number of HTTP calls of one `prove_block_pages` that are in flight together. With a nonce, each
 /// mostly waits for a block.
 const MAX_CONCURRENT_PAGES: usize = 32;
+
+/// The deadlines of a call allow for its response at this rate, which is about 20 Mbit/s.
+const RECEIPTS_PER_MS: u64 = 2;
+/// Interval of the reads by height beside a nonce that has replaced one.
+const REPEAT_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What the state of a block proof must include.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -175,9 +182,8 @@ impl Client {
     ) -> Result<VerifiedBlockProof, ReadError> {
         check_receipt_count(ids)?;
         let deadline = tokio::time::Instant::now() + self.options.read_timeout;
-        if matches!(query, BlockQuery::After(_) | BlockQuery::MinHeight(_))
-            && let Some(proof) = self.exchange_block_read(ids, query, deadline).await?
-        {
+        let has_height = matches!(query, BlockQuery::After(_) | BlockQuery::MinHeight(_));
+        if has_height && let Some(proof) = self.exchange_block_read(ids, query, deadline).await? {
             return Ok(VerifiedBlockProof { proof, nonce: None });
         }
         let nonce = match query {
@@ -185,7 +191,20 @@ impl Client {
             _ => Nonce(rand::random()),
         };
         let read = self.exchange_block_read(ids, BlockQuery::Nonce(nonce), deadline);
-        let proof = read.await?.expect("only a read by height has no proof");
+        // A nonce waits in a lane like a write, so under a backlog a recent block is signed sooner.
+        let repeat_read = async {
+            loop {
+                tokio::time::sleep(REPEAT_INTERVAL).await;
+                if let Ok(Some(proof)) = self.exchange_block_read(ids, query, deadline).await {
+                    return VerifiedBlockProof { proof, nonce: None };
+                }
+            }
+        };
+        let proof = tokio::select! {
+            biased;
+            proof = read => proof?.expect("only a read by height has no proof"),
+            verified = repeat_read, if has_height => return Ok(verified),
+        };
         match query {
             BlockQuery::MinHeight(height) if proof.state.height < height => {
                 let message = format!("expected height {height}, got {}", proof.state.height);
@@ -263,11 +282,11 @@ impl Client {
         let driver = &self.shared.driver;
         let plan = Plan {
             traffic: match query {
-                BlockQuery::Nonce(_) => Traffic::Write,
-                _ => Traffic::Read,
+                BlockQuery::Nonce(_) => Traffic::Nonce,
+                _ => Traffic::Block,
             },
             needs_agreement: false,
-            ready_at_ms: driver.get_now_ms(),
+            ready_at_ms: driver.get_now_ms() + ids.len() as u64 / RECEIPTS_PER_MS,
             period: None,
             first_operator: self.first_operator,
             prefers_mirrors: self.uses_mirrors,

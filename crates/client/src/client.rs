@@ -17,7 +17,7 @@ use vidalia_types::{BlsPublicKey, RegistryId, api::RegistryFile, get_fault_limit
 use vidalia_verify::{GroupKey, Verifier};
 
 use crate::{
-    ConfigurationError, Statistics,
+    ConfigurationError, Statistics, ThroughputWindow,
     clock::OffsetCache,
     coalescing::Coalescer,
     failover::{
@@ -27,10 +27,12 @@ use crate::{
     members::Members,
     operator_time::FloorCache,
     transport::Transport,
-    upload_window::UploadWindow,
 };
 
 const INITIAL_WINDOW_PAGES: usize = 8;
+const MIN_UPLOAD_BYTES: usize = 32 * 1024;
+/// Well below the time that an operator allows for a request body.
+const TARGET_UPLOAD_DURATION: Duration = Duration::from_secs(3);
 
 /// Returns the Unix time in milliseconds, or 0 if the clock is set before 1970.
 pub fn get_unix_ms() -> u64 {
@@ -71,7 +73,8 @@ pub(crate) struct Shared {
     pub signed_period: AtomicU64,
     /// Pages of one batch that may be in flight together.
     pub window_pages: AtomicUsize,
-    pub upload_window: UploadWindow,
+    /// Of the bytes of submissions that await a response head.
+    pub upload_window: ThroughputWindow,
     pub coalescer: Coalescer,
     pub verifier: Verifier,
     pub registry_id: OnceCell<RegistryId>,
@@ -111,7 +114,7 @@ impl Client {
             driver: Driver::new(transport),
             signed_period: AtomicU64::new(0),
             window_pages: AtomicUsize::new(INITIAL_WINDOW_PAGES),
-            upload_window: UploadWindow::default(),
+            upload_window: ThroughputWindow::new(MIN_UPLOAD_BYTES, TARGET_UPLOAD_DURATION),
             coalescer: Coalescer::default(),
             verifier: Verifier::new(GroupKey::parse(group_key)?),
             registry_id: OnceCell::new(),
@@ -159,7 +162,7 @@ impl Client {
     }
 
     /// Returns a clone that first contacts the operator at `index` modulo the operator count,
-    /// unless that operator failed recently. By default the first operator is random.
+    /// unless that operator failed or was slow recently. By default the client prefers a near one.
     #[must_use]
     pub fn with_first_operator(&self, index: usize) -> Self {
         Self {

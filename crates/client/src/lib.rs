@@ -50,9 +50,9 @@ mod site_lookups;
 mod sites;
 mod submission;
 mod tally;
+mod throughput_window;
 mod title;
 mod transport;
-mod upload_window;
 
 pub use account_feed::{AccountUpdate, Reconciliation};
 pub use block_proofs::{BlockQuery, ProvedWrite, VerifiedBlockProof};
@@ -71,4 +71,5 @@ pub use request::{Purpose, SignedRequest, UnsignedRequest, build_request_message
 pub use request_status::RequestLookup;
 pub use signer::RequestSigner;
 pub use submission::SubmitResult;
+pub use throughput_window::{ThroughputWindow, WindowPermit};
 pub use transport::add_https_proxy;

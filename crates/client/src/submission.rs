@@ -18,7 +18,7 @@ use vidalia_types::{
 use vidalia_verify::{BlockProof, ProvedBatchResponse};
 
 use crate::{
-    Client, SignedRequest, SubmitError,
+    Client, SignedRequest, SubmitError, ThroughputWindow,
     coalescing::{MAX_PAGE_REQUESTS, SharedCall, count_entry_bytes},
     failover::{
         Plan, Traffic, WRITE_WAIT_MS,
@@ -26,7 +26,6 @@ use crate::{
     },
     tally::Tally,
     transport::{Call, Reply, parse_binary},
-    upload_window::UploadWindow,
 };
 
 /// Time after a request's expiry during which its acknowledgment may still arrive.
@@ -218,12 +217,13 @@ impl<F: FnMut(usize, SubmitResult)> Exchange for Submission<'_, '_, F> {
 /// Yields ranges of `requests` that each fit one HTTP body, and `window` when they are taken.
 fn split_into_pages(
     requests: &[SignedRequest],
-    window: &UploadWindow,
+    window: &ThroughputWindow,
 ) -> impl Iterator<Item = Range<usize>> {
     let mut end = 0;
     std::iter::from_fn(move || {
         let (start, mut page_bytes) = (end, count_entry_bytes(requests.get(end)?));
-        let max_bytes = window.compute_page_bytes();
+        // That leaves room for another page while one operator is silent.
+        let max_bytes = window.compute_limit() / 2;
         let further_requests = requests[start + 1..].iter().take(MAX_PAGE_REQUESTS - 1);
         let fits_page = |request: &&SignedRequest| {
             page_bytes += count_entry_bytes(request);
@@ -401,7 +401,7 @@ impl Client {
         let permit = Mutex::new(timeout_at(deadline, acquisition).await.ok());
         let record_head = move || {
             if let Some(permit) = permit.lock().take() {
-                permit.finish_upload();
+                permit.finish_transfer();
             }
         };
         let upload_ms = (byte_count / MIN_UPLOAD_BYTES_PER_MS) as u64;

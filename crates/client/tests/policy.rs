@@ -207,7 +207,7 @@ fn prefer_near_operators_and_leave_one_that_fails() {
 fn build_nonce_plan() -> Plan {
     Plan {
         prefers_mirrors: true,
-        ..build_plan(Traffic::Write, 0)
+        ..build_plan(Traffic::Nonce, 0)
     }
 }
 
@@ -630,6 +630,88 @@ fn limit_open_calls_to_a_silent_operator_to_its_share() {
     );
 }
 
+/// Every `interval_ms`, one exchange of each of `traffic`. Writes go to each operator in turn.
+fn build_steady_plans(
+    traffic: &[Traffic],
+    interval_ms: u64,
+    count: u64,
+    operator_count: u64,
+) -> Vec<Plan> {
+    let build = |index: u64, traffic: Traffic| Plan {
+        first_operator: (traffic == Traffic::Write).then_some((index % operator_count) as usize),
+        ..build_plan(traffic, index * interval_ms)
+    };
+    Vec::from_iter((0..count).flat_map(|index| traffic.iter().map(move |kind| build(index, *kind))))
+}
+
+/// Five regions. From 3 s on, every third operator delays the answers of `slow_traffic` by `delay_ms`.
+fn build_delaying_model(
+    slow_traffic: Traffic,
+    delay_ms: u64,
+) -> impl Fn(usize, u64, Plan) -> Vec<(u64, Event)> {
+    move |operator, now_ms, plan| {
+        let round_trip_ms = 20 * (1 + operator as u64 % 5);
+        let is_slow = plan.traffic == slow_traffic && operator % 3 == 1 && now_ms >= 3_000;
+        let end_ms = round_trip_ms + u64::from(is_slow) * delay_ms;
+        let (head_ms, end_ms) = match plan.traffic {
+            Traffic::Block => (end_ms, end_ms),
+            _ => (round_trip_ms, end_ms + COMMIT_MS),
+        };
+        vec![
+            (head_ms, Event::Head(operator)),
+            (end_ms, Event::Finish(operator, CallResult::Accepted)),
+        ]
+    }
+}
+
+/// Returns the sorted durations of the exchanges of `traffic` beside 1,000 writes a second, and the
+/// number of hedges.
+fn measure_beside_writes(traffic: Traffic, delay_ms: u64) -> (Vec<u64>, usize) {
+    let mut plans = build_steady_plans(&[Traffic::Write], 1, 15_000, 100);
+    if traffic != Traffic::Write {
+        plans.extend(&build_steady_plans(&[traffic], 10, 1_500, 100)[100..]);
+    }
+    let model = build_delaying_model(traffic, delay_ms);
+    let report = run_exchanges(Pool::new(100, 12_800, 1), &plans, &model);
+    let ends = report.trace.iter().filter(|event| event[2] == "close");
+    let mut durations_ms = Vec::from_iter(ends.filter_map(|event| {
+        let plan = plans[event[1].as_u64()? as usize];
+        (plan.traffic == traffic).then_some(event[0].as_u64()? - plan.ready_at_ms)
+    }));
+    durations_ms.sort_unstable();
+    (durations_ms, report.calls.len() - plans.len())
+}
+
+#[test]
+fn read_block_proofs_from_near_operators_and_hedge_a_slow_one_early() {
+    let (durations_ms, hedge_count) = measure_beside_writes(Traffic::Block, 0);
+    assert!(
+        durations_ms[1_386] <= 40 && hedge_count == 0,
+        "{hedge_count}"
+    );
+    let (durations_ms, hedge_count) = measure_beside_writes(Traffic::Block, 1_500);
+    assert!(durations_ms[1_386] <= 200, "{} ms", durations_ms[1_386]);
+    assert!(hedge_count <= 140, "{hedge_count}");
+}
+
+#[test]
+fn leave_operators_that_drop_nonces_but_answer_writes() {
+    let (durations_ms, hedge_count) = measure_beside_writes(Traffic::Nonce, 9_000);
+    assert!(durations_ms[1_386] <= 1_100, "{} ms", durations_ms[1_386]);
+    assert!(hedge_count <= 200, "{hedge_count}");
+}
+
+#[test]
+fn pass_over_first_operator_whose_writes_are_slow_but_not_late() {
+    let (durations_ms, hedge_count) = measure_beside_writes(Traffic::Write, 300);
+    let slow_count = durations_ms.iter().filter(|ms| **ms > 600).count();
+    // 3,960 writes name a slow operator as their first.
+    assert!(
+        slow_count <= 1_200 && hedge_count == 0,
+        "{slow_count}, {hedge_count}"
+    );
+}
+
 fn record_scenario(
     operator_count: usize,
     max_open_count: usize,
@@ -704,16 +786,18 @@ fn record_mixed_scenario() -> Value {
         Traffic::Read,
         Traffic::Write,
         Traffic::Proof,
-        Traffic::Write,
+        Traffic::Nonce,
         Traffic::Checkpoint,
+        Traffic::Block,
+        Traffic::Write,
     ];
     let plans = Vec::from_iter((0..150u64).map(|index| Plan {
         needs_agreement: index % 10 == 5,
-        prefers_mirrors: matches!(index % 5, 2 | 3),
-        period: (index % 5 == 2).then_some(index / 20),
+        prefers_mirrors: matches!(index % 7, 2 | 3 | 5),
+        period: (index % 7 == 2).then_some(index / 20),
         first_operator: (index % 4 == 3).then_some(index as usize % 7),
         ..build_plan(
-            traffic[index as usize % 5],
+            traffic[index as usize % 7],
             90 * index.min(70) + 15 * index.saturating_sub(70) + u64::from(index >= 60) * 20_000,
         )
     }));
@@ -761,6 +845,22 @@ fn record_connecting_scenario() -> Value {
     record_scenario(7, 40, &plans, 720, &build_waiting_model(2))
 }
 
+fn record_slow_scenario(slow_traffic: Traffic, delay_ms: u64) -> Value {
+    let plans = build_steady_plans(
+        &[Traffic::Write, Traffic::Block, Traffic::Nonce],
+        190,
+        36,
+        7,
+    );
+    record_scenario(
+        7,
+        400,
+        &plans,
+        0,
+        &build_delaying_model(slow_traffic, delay_ms),
+    )
+}
+
 #[test]
 fn match_shared_vectors() {
     let vectors = json!([
@@ -771,7 +871,10 @@ fn match_shared_vectors() {
         record_connecting_scenario(),
         record_queue_scenario(),
         record_scenario(10, 40, &build_regional_plans(), 0, &answer_by_region),
-        record_scenario(10, 40, &[build_nonce_plan()], 0, &answer_by_region)
+        record_scenario(10, 40, &[build_nonce_plan()], 0, &answer_by_region),
+        record_slow_scenario(Traffic::Write, 300),
+        record_slow_scenario(Traffic::Block, 150),
+        record_slow_scenario(Traffic::Nonce, 2_000)
     ]);
     let path = concat!(
         env!("CARGO_MANIFEST_DIR"),

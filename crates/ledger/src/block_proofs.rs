@@ -1,4 +1,4 @@
-//! Receipts as they were after one block. Their paths are copied before the next block changes them;
+//! Receipts as they were after one block. Their paths are copied while the tree has that state;
 //! terms only grow and sites are copied on write, so those are proved later.
 
 use std::{
@@ -11,8 +11,8 @@ use vidalia_types::{BlockDigest, Hash, Receipt, ReceiptId, Site, StateSummary};
 use vidalia_verify::ProofPage;
 
 use crate::{
-    LedgerError, LedgerReader, LedgerResult, records::ReceiptRecord, sites::SiteList,
-    tables::Tables, terms::TermsGroup,
+    BlockPreference, LedgerError, LedgerReader, LedgerResult, records::ReceiptRecord,
+    sites::SiteList, tables::Tables, terms::TermsGroup,
 };
 
 /// Some receipts in the state after `block`.
@@ -28,38 +28,47 @@ pub struct PinnedReceipts {
 impl LedgerReader {
     /// Returns the height of the last block with results since the ledger was loaded.
     pub fn get_provable_height(&self) -> Option<vidalia_types::Height> {
-        let last_block = self.shared.block_proofs.last_block.lock();
-        last_block.map(|(block, _)| block.record.height)
+        self.shared.block_proofs.get_last_height()
     }
 
-    /// Copies those of the receipts `ids` that exist after the last block with results. Returns `None`
-    /// if there is no such block, or if a later one has changed a receipt, terms or a site.
-    pub fn pin_receipts(&self, ids: &[ReceiptId]) -> Option<PinnedReceipts> {
-        self.copy_receipts(&self.shared.tables.read(), ids)
+    /// Copies those of the receipts `ids` that exist after the last block with results, or after an
+    /// earlier one that `preference` accepts. Returns `None` if there is no block with results, or if
+    /// a later one has changed a receipt, terms or a site.
+    pub fn pin_receipts(
+        &self,
+        ids: &[ReceiptId],
+        preference: Option<BlockPreference>,
+    ) -> Option<PinnedReceipts> {
+        self.copy_receipts(&self.shared.tables.read(), ids, preference)
     }
 
     /// Like `pin_receipts`, but also returns `None` instead of waiting for execution.
-    pub fn try_pin_receipts(&self, ids: &[ReceiptId]) -> Option<PinnedReceipts> {
-        self.copy_receipts(&*self.shared.tables.try_read()?, ids)
+    pub fn try_pin_receipts(
+        &self,
+        ids: &[ReceiptId],
+        preference: Option<BlockPreference>,
+    ) -> Option<PinnedReceipts> {
+        self.copy_receipts(&*self.shared.tables.try_read()?, ids, preference)
     }
 
-    fn copy_receipts(&self, tables: &Tables, ids: &[ReceiptId]) -> Option<PinnedReceipts> {
-        let (block, state) = (*self.shared.block_proofs.last_block.lock())?;
-        let heads = [
-            tables.receipts.get_head(),
-            tables.terms.get_head(),
-            tables.sites.get_head(),
-        ];
+    fn copy_receipts(
+        &self,
+        tables: &Tables,
+        ids: &[ReceiptId],
+        preference: Option<BlockPreference>,
+    ) -> Option<PinnedReceipts> {
+        let state = self.shared.block_proofs.select_state(tables, preference)?;
         let pin_receipt = |id: &ReceiptId| {
-            let (subtree, path) = tables.receipts.pin_record(usize::try_from(id.0).ok()?)?;
+            let index = usize::try_from(id.0).ok()?;
+            let (subtree, path) = tables.receipts.pin_record(state.summary.receipts, index)?;
             Some((*id, subtree, path))
         };
-        (heads == [state.receipts, state.terms, state.sites]).then(|| PinnedReceipts {
-            block,
-            state,
+        Some(PinnedReceipts {
+            block: state.block,
+            state: state.summary,
             receipts: ids.iter().filter_map(pin_receipt).collect(),
-            terms: tables.terms.create_view(),
-            sites: tables.sites.get_list().clone(),
+            terms: state.terms,
+            sites: state.sites,
         })
     }
 

@@ -218,7 +218,7 @@ impl Ledger {
             record,
             state_root: self.get_state_root(),
         };
-        (self.shared.block_proofs).record_block(digest, self.summary);
+        (self.shared.block_proofs).record_block(digest, self.summary, &mut tables);
         drop(tables);
 
         self.shared.window.write().finish_block(digest, results);

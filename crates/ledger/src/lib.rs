@@ -29,6 +29,7 @@ mod queries;
 mod quota_sums;
 mod quotas;
 mod reader;
+mod recent_states;
 mod records;
 mod registrar;
 mod requests;
@@ -56,6 +57,7 @@ pub use genesis::{
 pub use ledger::Ledger;
 pub use queries::{MAX_LISTING_LENGTH, SiteUsage, VersionHeight};
 pub use reader::LedgerReader;
+pub use recent_states::BlockPreference;
 pub use retired::PageSource;
 pub use shared_state::LedgerContext;
 pub use signer_keys::KeyRole;

@@ -7,12 +7,8 @@ use vidalia_storage::{FileSystem, TermsReader};
 use vidalia_types::Genesis;
 
 use crate::{
-    counts::CountsTree,
-    retired::RetiredFiles,
-    signer_keys::SignerKeys,
-    tables::Tables,
-    views::{BlockProofState, ViewList},
-    window::ResultWindow,
+    counts::CountsTree, recent_states::RecentStates, retired::RetiredFiles,
+    signer_keys::SignerKeys, tables::Tables, views::ViewList, window::ResultWindow,
 };
 
 /// A registry and the directories of one operator's copy of its state.
@@ -33,7 +29,7 @@ pub(crate) struct SharedState {
     pub(crate) counts: RwLock<CountsTree>,
     pub(crate) signer_keys: RwLock<SignerKeys>,
     pub(crate) views: Mutex<ViewList>,
-    pub(crate) block_proofs: BlockProofState,
+    pub(crate) block_proofs: RecentStates,
     pub(crate) terms: TermsReader,
     pub(crate) retired: RetiredFiles,
     /// Runs the build of the holdings index.

@@ -1,11 +1,10 @@
-//! The states at the ends of recent periods, and after the last block with results.
+//! The states at the ends of recent periods.
 
 use std::{collections::VecDeque, sync::Arc};
 
-use parking_lot::Mutex;
-use vidalia_merkle::{Levels, LogView, TreeView};
+use vidalia_merkle::{LogView, TreeView};
 use vidalia_types::{
-    BlockDigest, Checkpoint, CountsCommitment, Hash, Parameters, StateRoot, StateSummary,
+    Checkpoint, CountsCommitment, Hash, Parameters, StateRoot, StateSummary,
     limits::{PERIOD_MS, PROOF_PERIOD_COUNT},
 };
 
@@ -35,32 +34,6 @@ pub(crate) struct StateView {
     pub(crate) counts_commitment: Option<CountsCommitment>,
     /// Absent if the counted state precedes the loaded snapshot.
     pub(crate) counts: Option<CountsView>,
-}
-
-/// What block proofs share with execution.
-#[derive(Default)]
-pub(crate) struct BlockProofState {
-    /// The last block with results, and its state. Only such blocks are signed without a request.
-    /// It changes only under the write lock of the tables.
-    pub(crate) last_block: Mutex<Option<(BlockDigest, StateSummary)>>,
-    /// The sites tree that the last proof used.
-    site_levels: Mutex<Option<Arc<Levels>>>,
-}
-
-impl BlockProofState {
-    pub(crate) fn record_block(&self, digest: BlockDigest, summary: StateSummary) {
-        if digest.record.results.size > 0 {
-            *self.last_block.lock() = Some((digest, summary));
-        }
-    }
-
-    pub(crate) fn get_site_levels(&self, sites: &SiteList, root: Hash) -> Arc<Levels> {
-        let cached = self.site_levels.lock().clone();
-        (cached.filter(|levels| levels.get_root() == root)).unwrap_or_else(|| {
-            let levels = Arc::new(Levels::new(0, &sites.leaf_hashes, sites.leaf_hashes.len()));
-            self.site_levels.lock().insert(levels).clone()
-        })
-    }
 }
 
 /// What a snapshot needs of a past state. Keeping it for every view would double the memory of the

@@ -1,7 +1,7 @@
 //! Times uniform updates of 32-byte records on one core, with a root after each block: first with
 //! the default stored levels, then after each of two halvings of their limit.
 //!
-//!     cargo run --release -p vidalia-merkle --example updates -- RECORD_COUNT
+//!     cargo run --release -p vidalia-merkle --example updates -- RECORD_COUNT [RECENT_STATE_COUNT]
 
 mod workload;
 
@@ -21,6 +21,8 @@ fn main() -> Result<(), &'static str> {
         records.fill(Value([1; 32]));
         Ok::<_, Infallible>(())
     });
+    let state_count = std::env::args().nth(2).and_then(|text| text.parse().ok());
+    tree.keep_recent_states(state_count.unwrap_or(0));
     let mut rng = ChaCha8Rng::seed_from_u64(0);
     for _ in 0..3 {
         let resident_bytes = read_resident_bytes().ok_or("cannot read VmRSS")?;

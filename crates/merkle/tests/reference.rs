@@ -204,7 +204,7 @@ impl PrunedTree {
     /// Checks the proof of `index` in `view`, which has `values`. Returns whether it is pruned.
     fn check_proof(&self, (view, values): &(Arc<TreeView>, Vec<Value>), index: usize) -> bool {
         let mut page = self.tree.copy_page(view, index).unwrap();
-        let (mut subtree, upper_path) = self.tree.pin_record(index).unwrap();
+        let (mut subtree, upper_path) = self.tree.pin_record(self.tree.get_head(), index).unwrap();
         let is_pruned = subtree.get_pruned_page().is_some();
         for subtree in [&mut page.subtree, &mut subtree] {
             if let Some(range) = subtree.get_pruned_page() {
@@ -297,6 +297,51 @@ fn match_reference_with_sparse_chunks_in_views_that_precede_their_pruning() {
         }
     }
     assert!(pruned_count > 3_000, "{pruned_count}");
+}
+
+#[test]
+fn match_reference_in_the_states_before_recent_commits() {
+    for (seed, count) in (0..60).chain([(2 * CHUNK_LENGTH + 500) as u64]).enumerate() {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed as u64);
+        let mut pruned = PrunedTree::build((0..count).map(Value).collect());
+        pruned.tree.keep_recent_states(3);
+        let mut states = vec![(pruned.tree.get_head(), pruned.values.clone())];
+        for _ in 0..7 {
+            let mut indexes = Vec::from_iter(iterate_mutable_offsets(&pruned.values));
+            indexes.retain(|_| rng.random_ratio(1, 4));
+            for index in indexes {
+                pruned.values[index] = Value(rng.random::<u64>() << 1);
+                pruned.tree.set_record(index, pruned.values[index]);
+            }
+            for value in (0..rng.random_range(1..9)).map(Value) {
+                pruned.values.push(value);
+                pruned.tree.push_record(value);
+            }
+            pruned.tree.commit();
+            states.push((pruned.tree.get_head(), pruned.values.clone()));
+        }
+        assert!(!pruned.tree.has_recent_state(states[3].0));
+        for (head, values) in &states[4..] {
+            let (leaves, size) = (hash_values(values), values.len());
+            assert!(pruned.tree.pin_record(*head, size).is_none());
+            for index in [0, 1, size - 1, rng.random_range(0..size)] {
+                let (mut subtree, upper_path) = pruned.tree.pin_record(*head, index).unwrap();
+                if let Some(range) = subtree.get_pruned_page() {
+                    subtree.add_pruned_page(&pruned.stored[range]);
+                }
+                let (value, path) = subtree.prove_record().unwrap();
+                assert_eq!(
+                    (value, [path, upper_path].concat()),
+                    (values[index], compute_reference_path(&leaves, index)),
+                    "seed {seed}, index {index}"
+                );
+            }
+        }
+        if pruned.values.len() > 2 * CHUNK_LENGTH {
+            pruned.prune_chunk(1, &pruned.values.clone());
+            assert!(!pruned.tree.has_recent_state(states[6].0));
+        }
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use vidalia_ledger::LedgerReader;
 use vidalia_types::{BlsSignature, Height, Now, ReceiptId, limits::FORMAT_VERSION};
-use vidalia_verify::{BlockProof, ProofPage};
+use vidalia_verify::{BlockProof, MAX_BLOCK_AGE_MS, ProofPage};
 
 use crate::{
     BlockSelector, Capability, Frontend, ReadError,
@@ -80,8 +80,17 @@ impl Frontend {
         {
             return Err(ReadError::NoSignedBlock);
         }
+        // The caller's next operator answers sooner than this one catches up.
+        if let BlockSelector::MinHeight(height) = selector
+            && height > self.get_executed_height()
+            && self.get_executed_timestamp_ms() + MAX_BLOCK_AGE_MS < now.unix_ms
+        {
+            return Err(ReadError::NotReady);
+        }
         Ok(BlockRead {
-            state: self.block_reads.start_read(&ledger, ids, selector),
+            state: self
+                .block_reads
+                .start_read(&ledger, ids, selector, now.unix_ms),
             frontend: self.clone(),
             pages: Arc::default(),
             ledger,

@@ -8,14 +8,14 @@ use std::{
     collections::VecDeque,
     sync::{
         Arc, OnceLock, Weak,
-        atomic::{AtomicBool, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
 };
 
 use parking_lot::Mutex;
-use vidalia_ledger::{LedgerReader, PinnedReceipts};
+use vidalia_ledger::{BlockPreference, LedgerReader, PinnedReceipts};
 use vidalia_types::{BlsSignature, Height, Nonce, PublicKey, ReceiptId, RequestId};
-use vidalia_verify::{NonceProof, NonceTree};
+use vidalia_verify::{MAX_BLOCK_AGE_MS, NonceProof, NonceTree};
 
 /// Most receipts under one nonce request, and of other reads in one pass. It bounds the time by which
 /// readers occupy the execution queue. The reads beyond it get a later block.
@@ -23,10 +23,13 @@ pub(crate) const MAX_PINNED_RECEIPTS: usize = 4_096;
 /// Least time between two nonce requests, which bounds what readers add to the log.
 const MIN_NONCE_INTERVAL_MS: u64 = 50;
 
+/// An earlier block replaces the newest one only if that leaves this time for the response to arrive.
+const MIN_REMAINING_AGE_MS: u64 = 500;
+
 /// The block whose state a read proves.
 #[derive(Clone, Debug)]
 pub enum BlockSelector {
-    /// The newest block with results, once it has at least this height.
+    /// A block with results of at least this height: the latest signed one if that is recent.
     MinHeight(Height),
     /// The block that orders this nonce.
     Nonce(Nonce),
@@ -43,6 +46,7 @@ pub(crate) struct Pin {
 pub(crate) struct ReadState {
     ids: Vec<ReceiptId>,
     selector: BlockSelector,
+    started_at_unix_ms: u64,
     /// Holds `None` if this operator cannot prove the selected block.
     pub pin: OnceLock<Option<Pin>>,
 }
@@ -90,7 +94,7 @@ impl NonceBatch {
         };
         for (index, read) in self.reads.iter().enumerate() {
             let Some(read) = read.upgrade() else { continue };
-            let receipts = ledger.pin_receipts(&read.ids);
+            let receipts = ledger.pin_receipts(&read.ids, None);
             let nonce_proof = NonceProof {
                 siblings: self.tree.list_siblings(index),
                 key: self.key,
@@ -122,18 +126,37 @@ pub(crate) struct BlockReads {
     queues: Mutex<Queues>,
     /// Whether `pin_due_reads` may have work.
     has_due_reads: AtomicBool,
+    /// That of the latest block whose signature the frontend has.
+    pub signed_height: AtomicU64,
 }
 
 impl BlockReads {
+    fn build_preference(&self, read: &ReadState) -> Option<BlockPreference> {
+        let BlockSelector::MinHeight(min_height) = read.selector else {
+            return None;
+        };
+        Some(BlockPreference {
+            min_height,
+            min_timestamp_ms: (read.started_at_unix_ms + MIN_REMAINING_AGE_MS)
+                .saturating_sub(MAX_BLOCK_AGE_MS),
+            signed_height: Height(self.signed_height.load(SeqCst)),
+        })
+    }
+
     /// Starts a read of `ids`. It does not wait for the state in execution.
     pub fn start_read(
         &self,
         ledger: &LedgerReader,
         ids: Vec<ReceiptId>,
         selector: BlockSelector,
+        now_unix_ms: u64,
     ) -> Arc<ReadState> {
-        let pin = OnceLock::new();
-        let read = Arc::new(ReadState { ids, selector, pin });
+        let read = Arc::new(ReadState {
+            ids,
+            selector,
+            started_at_unix_ms: now_unix_ms,
+            pin: OnceLock::new(),
+        });
         if let BlockSelector::Nonce(nonce) = read.selector {
             let unordered = &mut self.queues.lock().unordered;
             while (unordered.pop_front_if(|(_, read)| read.strong_count() == 0)).is_some() {}
@@ -143,7 +166,7 @@ impl BlockReads {
         // The read is queued before its check, so a block that ends in between finds it.
         self.queues.lock().waiting.push(Arc::downgrade(&read));
         if read.is_due(ledger) {
-            match ledger.try_pin_receipts(&read.ids) {
+            match ledger.try_pin_receipts(&read.ids, self.build_preference(&read)) {
                 None => self.has_due_reads.store(true, SeqCst),
                 receipts => read.set_pin(receipts, None),
             }
@@ -222,7 +245,8 @@ impl BlockReads {
                 return true;
             }
             receipt_count += read.count_receipts();
-            read.set_pin(ledger.pin_receipts(&read.ids), None);
+            let preference = self.build_preference(&read);
+            read.set_pin(ledger.pin_receipts(&read.ids, preference), None);
             false
         });
         (self.has_due_reads).fetch_or(receipt_count >= MAX_PINNED_RECEIPTS, SeqCst);

@@ -412,6 +412,7 @@ impl Frontend {
         let mut published = self.published.write();
         if let Some((_, slot)) = published.blocks.get_mut(&height) {
             *slot = Some(signature);
+            self.block_reads.signed_height.fetch_max(height.0, Relaxed);
             return;
         }
         published.old_signatures.push_back((height, signature));
@@ -429,6 +430,7 @@ impl Frontend {
         published
             .blocks
             .retain(|height, _| !exclusions.has_exclusion_above(*height));
+        self.block_reads.signed_height.store(0, Relaxed);
     }
 
     /// Stops answering from a state that is about to be replaced.
@@ -437,6 +439,7 @@ impl Frontend {
         published.conditions = ServingConditions::Unavailable(Restriction::Syncing);
         (published.ledger, published.blocks) = (None, BTreeMap::new());
         published.execution_times.clear();
+        self.block_reads.signed_height.store(0, Relaxed);
     }
 
     /// Returns whether a read has found corruption since the last call.

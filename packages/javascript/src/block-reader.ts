@@ -133,7 +133,7 @@ export class BlockReader {
     const { nonce } = "nonce" in rule ? rule : drawNonce();
     const proof = await this.#runExchange(ids, {
       path: `/v1/proofs/block?nonce=${nonce}&wait_ms=${WRITE_WAIT_MS}`,
-      traffic: "write",
+      traffic: "nonce",
       deadlineMs,
       acceptResponse: (response) => this.#verifyResponse(response, ids, { nonce }),
     });
@@ -170,7 +170,13 @@ export class BlockReader {
     };
     // A longer wait could only return a block that is too old.
     const path = `/v1/proofs/block?min_height=${minHeight}&wait_ms=${MAX_BLOCK_AGE_MS}`;
-    return this.#runExchange(ids, { path, deadlineMs, acceptError, acceptResponse });
+    return this.#runExchange(ids, {
+      path,
+      traffic: "block",
+      deadlineMs,
+      acceptError,
+      acceptResponse,
+    });
   }
 
   #runExchange<T>(ids: readonly bigint[], exchange: Exchange<T>): Promise<T> {

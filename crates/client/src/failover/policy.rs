@@ -54,17 +54,6 @@ pub struct Plan {
     pub prefers_mirrors: bool,
 }
 
-impl Plan {
-    /// Returns the kind of call whose refusals apply. A read with a nonce takes as long as a write, but
-    /// the budget of reads refuses it.
-    fn get_admission_traffic(&self) -> Traffic {
-        match self.traffic {
-            Traffic::Write if self.prefers_mirrors => Traffic::Read,
-            traffic => traffic,
-        }
-    }
-}
-
 /// How a call ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -89,6 +78,8 @@ struct OpenCall {
     started_at_ms: u64,
     timeout_ms: u64,
     late_at_ms: u64,
+    /// `u64::MAX` if the call cannot become slow, or already is.
+    slow_at_ms: u64,
     /// Until then the call does not count as overtaken.
     grace_end_ms: u64,
     /// Whether the call counts against the hedge budget.
@@ -133,8 +124,7 @@ impl Attempts {
         (self.queue_sequence).get_or_insert_with(|| pool.write_queue.allocate_sequence());
         let previous_count = self.calls.len();
         let is_cold = self.tried.is_empty()
-            // A read with a nonce counts as a write, but its copies change nothing.
-            && (self.plan.traffic != Traffic::Write || self.plan.prefers_mirrors)
+            && self.plan.traffic != Traffic::Write
             && self.plan.first_operator.is_none()
             && pool.is_cold(now_ms)
             && self.list_mirrors(pool, now_ms).is_empty();
@@ -169,8 +159,10 @@ impl Attempts {
                 now_ms + CHECK_INTERVAL_MS
             }
         });
+        let slow_ms = self.calls.iter().map(|call| call.slow_at_ms);
         let retry_ms = (self.count_missing_calls(pool) > 0).then_some(self.retry_at_ms);
         let wake_at_ms = checks_ms
+            .chain(slow_ms)
             .chain(retry_ms)
             .fold(now_ms + MAX_BACKOFF_MS, u64::min);
         let started = self.calls[previous_count..]
@@ -194,8 +186,8 @@ impl Attempts {
     /// expire first, so they poll most often for the calls that operators admit.
     fn enqueue_write(&self, pool: &mut Pool) -> Option<usize> {
         let is_waiting = self.calls.is_empty() && self.unconfirmed.is_empty();
-        let sequence = (self.queue_sequence)
-            .filter(|_| self.plan.get_admission_traffic() == Traffic::Write && is_waiting)?;
+        let sequence =
+            (self.queue_sequence).filter(|_| self.plan.traffic == Traffic::Write && is_waiting)?;
         Some(pool.write_queue.insert_sequence(sequence) / WRITES_PER_BACKOFF_STEP)
     }
 
@@ -224,7 +216,7 @@ impl Attempts {
 
     fn is_available(&self, pool: &Pool, now_ms: u64, index: usize) -> bool {
         let entry = &pool.operators[index];
-        entry.admissions[self.plan.get_admission_traffic() as usize].is_open(now_ms)
+        entry.admissions[self.plan.traffic as usize].is_open(now_ms)
             && entry.open_count < pool.max_open_count
             && !self.unconfirmed.contains(&index)
             && self.calls.iter().all(|call| call.operator != index)
@@ -291,7 +283,7 @@ impl Attempts {
         let operator = if self.ignores_health() && !is_hedge {
             self.select_retry_operator(pool, &candidates)
         } else {
-            pool.select_operator(now_ms, candidates, preferred, is_hedge)
+            pool.select_operator((now_ms, self.plan.traffic), candidates, preferred, is_hedge)
         };
         let started_at_ms = now_ms.max(self.plan.ready_at_ms);
         let timeout_ms = pool.get_timeout_ms((self.plan.traffic, Phase::Head));
@@ -304,13 +296,14 @@ impl Attempts {
             started_at_ms,
             timeout_ms,
             late_at_ms: started_at_ms + timeout_ms,
+            slow_at_ms: (pool.find_slow_latency_ms(self.plan.traffic))
+                .map_or(u64::MAX, |latency_ms| started_at_ms + latency_ms),
             grace_end_ms: 0,
             is_budgeted: false,
             is_replaced: false,
         });
         pool.operators[operator].open_count += 1;
-        pool.operators[operator].admissions[self.plan.get_admission_traffic() as usize]
-            .open_count += 1;
+        pool.operators[operator].admissions[self.plan.traffic as usize].open_count += 1;
         self.calls.last_mut()
     }
 
@@ -328,7 +321,7 @@ impl Attempts {
             return Some(0);
         }
         // Honest lanes differ, so only a much later write is evidence.
-        let margin_ms = u64::from(traffic == Traffic::Write) * call.timeout_ms / 2;
+        let margin_ms = u64::from(traffic.is_ordered()) * call.timeout_ms / 2;
         let since_ms = call.started_at_ms + margin_ms;
         let is_overtaken = pool.is_overtaken(stage, since_ms, self.plan.period.unwrap_or(since_ms));
         if !is_overtaken && call.phase == Phase::Answer {
@@ -364,7 +357,26 @@ impl Attempts {
         }
     }
 
+    /// Records a call that has become slow. The first one of a block read also gets a hedge outside the
+    /// budget, because that costs an operator little and at most doubles the calls.
+    fn handle_slow_call(&mut self, pool: &mut Pool, now_ms: u64, index: usize) {
+        let (traffic, call) = (self.plan.traffic, &mut self.calls[index]);
+        if now_ms < call.slow_at_ms {
+            return;
+        }
+        call.slow_at_ms = u64::MAX;
+        // Large responses delay each other, and a hedge would add to them.
+        if now_ms < pool.budgets[traffic as usize].busy_until_ms {
+            return;
+        }
+        pool.operators[call.operator].record_slow_call(now_ms, traffic);
+        if traffic.is_block_read() && self.call_count == 1 {
+            self.calls[index].is_replaced = self.try_start_call(pool, now_ms, true).is_some();
+        }
+    }
+
     fn try_hedge_call(&mut self, pool: &mut Pool, now_ms: u64, index: usize) {
+        self.handle_slow_call(pool, now_ms, index);
         self.shorten_timeout(pool, index);
         if self.calls[index].is_replaced || now_ms < self.calls[index].late_at_ms {
             return;
@@ -374,7 +386,7 @@ impl Attempts {
             self.plan.traffic as usize,
         );
         let is_pending_write =
-            (self.plan.traffic, self.calls[index].phase) == (Traffic::Write, Phase::Answer);
+            self.plan.traffic.is_ordered() && self.calls[index].phase == Phase::Answer;
         // Operators that drop writes stay connected. After two of them, the calls double, so that
         // the time to reach an honest one is logarithmic in their number.
         let should_double = is_pending_write && self.calls.iter().any(|call| call.is_replaced);
@@ -444,8 +456,7 @@ impl Attempts {
     ) {
         let mut call = self.calls.remove(self.find_call(operator));
         self.release_call(pool, now_ms, call);
-        let admission =
-            &mut pool.operators[operator].admissions[self.plan.get_admission_traffic() as usize];
+        let admission = &mut pool.operators[operator].admissions[self.plan.traffic as usize];
         match result {
             CallResult::Accepted | CallResult::Unconfirmed => {
                 admission.record_answer();
@@ -496,7 +507,13 @@ impl Attempts {
     /// Without concurrent exchanges nothing overtakes a call, so a hedge that wins is the evidence.
     fn record_lost_calls(&self, pool: &mut Pool, now_ms: u64) {
         for call in self.calls.iter().filter(|call| call.is_replaced) {
-            if call.phase == Phase::Head || call.operator >= pool.operator_count {
+            let has_failed = match self.plan.traffic {
+                // One lost packet lets the hedge of a slow call win.
+                Traffic::Block => now_ms >= call.late_at_ms,
+                Traffic::Nonce => true,
+                _ => call.phase == Phase::Head || call.operator >= pool.operator_count,
+            };
+            if has_failed {
                 pool.record_failure(now_ms, call.operator);
             }
         }
@@ -514,8 +531,7 @@ impl Attempts {
 
     fn release_call(&self, pool: &mut Pool, now_ms: u64, call: OpenCall) {
         pool.operators[call.operator].open_count -= 1;
-        pool.operators[call.operator].admissions[self.plan.get_admission_traffic() as usize]
-            .open_count -= 1;
+        pool.operators[call.operator].admissions[self.plan.traffic as usize].open_count -= 1;
         if call.is_budgeted {
             pool.budgets[self.plan.traffic as usize].finish_hedge(now_ms);
         }

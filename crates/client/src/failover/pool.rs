@@ -17,6 +17,10 @@ const CONNECTION_LIFETIME_MS: u64 = 10_000;
 const ALIVE_DURATION_MS: u64 = 100;
 /// An operator is near if its round trip exceeds the nearest one's by at most a half, plus this.
 const NEAR_MARGIN_MS: u64 = 10;
+/// A call is slow after 1.5 times the median latency, and at least this long after that median.
+const MIN_SLOW_MARGIN_MS: u64 = 40;
+/// After a slow call, others of its kind prefer other operators for this long.
+const SLOW_DURATION_MS: u64 = 2_000;
 /// The least timeout of each `Phase`, and its timeout before any latency is known. A first head
 /// may follow a TLS handshake or the signing of a period.
 const MIN_TIMEOUTS_MS: [u64; 2] = [200, 500];
@@ -39,6 +43,23 @@ pub enum Traffic {
     Proof,
     Read,
     Write,
+    /// A block proof by height.
+    Block,
+    /// A block proof by nonce.
+    Nonce,
+}
+
+const TRAFFIC_COUNT: usize = 6;
+
+impl Traffic {
+    /// Returns whether the answer waits for the operator's lane and for a commit.
+    pub(super) fn is_ordered(self) -> bool {
+        matches!(self, Self::Write | Self::Nonce)
+    }
+
+    pub(super) fn is_block_read(self) -> bool {
+        matches!(self, Self::Block | Self::Nonce)
+    }
 }
 
 /// What a call waits for.
@@ -96,9 +117,11 @@ pub(super) struct Operator {
     round_trip_ms: Option<u64>,
     pub open_count: usize,
     /// Indexed by `Traffic`.
-    pub admissions: [Admission; 4],
+    pub admissions: [Admission; TRAFFIC_COUNT],
     /// Indexed by `Traffic` and `Phase`.
-    estimates: [[Option<Estimate>; 2]; 4],
+    estimates: [[Option<Estimate>; 2]; TRAFFIC_COUNT],
+    /// Indexed by `Traffic`.
+    slow_until_ms: [u64; TRAFFIC_COUNT],
 }
 
 impl Operator {
@@ -109,6 +132,16 @@ impl Operator {
 
     pub fn is_connected(&self, now_ms: u64) -> bool {
         now_ms < self.connected_until_ms
+    }
+
+    pub fn record_slow_call(&mut self, now_ms: u64, traffic: Traffic) {
+        self.slow_until_ms[traffic as usize] = now_ms + SLOW_DURATION_MS;
+    }
+
+    /// What delays writes delays block proofs too.
+    fn is_slow(&self, now_ms: u64, traffic: Traffic) -> bool {
+        now_ms < self.slow_until_ms[traffic as usize]
+            || (traffic.is_block_read() && self.is_slow(now_ms, Traffic::Write))
     }
 
     /// Returns whether a write that began at `since_ms` or later was answered, and none was refused
@@ -185,7 +218,7 @@ pub struct Pool {
     pub(super) operators: Vec<Operator>,
     pub(super) operator_count: usize,
     /// Indexed by `Traffic`.
-    pub(super) budgets: [HedgeBudget; 4],
+    pub(super) budgets: [HedgeBudget; TRAFFIC_COUNT],
     /// Of each operator. A common limit would not bound the idle connections that remain when the
     /// load moves between operators.
     pub(super) max_open_count: usize,
@@ -270,7 +303,7 @@ impl Pool {
         let entry = &mut self.operators[operator];
         entry.round_trip_ms = entry.round_trip_ms.filter(|_| entry.is_connected(now_ms));
         // The latency of the other calls starts at the end of a period.
-        if phase == Phase::Head && matches!(traffic, Traffic::Read | Traffic::Write) {
+        if phase == Phase::Head && !matches!(traffic, Traffic::Checkpoint | Traffic::Proof) {
             entry.round_trip_ms = Some(latency_ms.min(entry.round_trip_ms.unwrap_or(u64::MAX)));
         }
         entry.connected_until_ms = now_ms + CONNECTION_LIFETIME_MS;
@@ -295,17 +328,30 @@ impl Pool {
             .filter_map(move |entry| entry.estimates[traffic as usize][phase as usize])
     }
 
-    /// Returns twice the median operator's latency, within bounds.
-    pub(super) fn get_timeout_ms(&self, stage: (Traffic, Phase)) -> u64 {
+    fn find_median_ms(&self, stage: (Traffic, Phase)) -> Option<u64> {
         let mut latencies_ms = Vec::from_iter(
             self.iterate_estimates(stage)
                 .map(|estimate| estimate.latency_ms),
         );
-        let Some(last) = latencies_ms.len().checked_sub(1) else {
-            return INITIAL_TIMEOUTS_MS[stage.1 as usize];
-        };
-        let median_ms = *latencies_ms.select_nth_unstable(last / 2).1;
-        (2 * median_ms).clamp(MIN_TIMEOUTS_MS[stage.1 as usize], MAX_TIMEOUT_MS)
+        let last = latencies_ms.len().checked_sub(1)?;
+        Some(*latencies_ms.select_nth_unstable(last / 2).1)
+    }
+
+    /// Returns twice the median operator's latency, within bounds.
+    pub(super) fn get_timeout_ms(&self, stage: (Traffic, Phase)) -> u64 {
+        let phase = stage.1 as usize;
+        (self.find_median_ms(stage)).map_or(INITIAL_TIMEOUTS_MS[phase], |median_ms| {
+            (2 * median_ms).clamp(MIN_TIMEOUTS_MS[phase], MAX_TIMEOUT_MS)
+        })
+    }
+
+    /// Returns the duration after which a call is slow. Other kinds of calls differ too much in size.
+    pub(super) fn find_slow_latency_ms(&self, traffic: Traffic) -> Option<u64> {
+        if traffic != Traffic::Write && !traffic.is_block_read() {
+            return None;
+        }
+        let median_ms = self.find_median_ms((traffic, Phase::Answer))?;
+        Some(median_ms + MIN_SLOW_MARGIN_MS.max(median_ms / 2))
     }
 
     /// Returns whether most operators that have passed `stage` since `since_ms` did so for a call of
@@ -323,15 +369,20 @@ impl Pool {
     /// Chooses one of `candidates`, which is not empty.
     pub(super) fn select_operator(
         &mut self,
-        now_ms: u64,
+        (now_ms, traffic): (u64, Traffic),
         mut candidates: Vec<usize>,
         preferred: Option<usize>,
         is_hedge: bool,
     ) -> usize {
         let operators = &self.operators;
         let is_trusted = |index: &usize| operators[*index].is_trusted(now_ms);
-        if let Some(index) =
-            preferred.filter(|index| candidates.contains(index) && is_trusted(index))
+        let is_slow = |index: &usize| operators[*index].is_slow(now_ms, traffic);
+        // If most operators are slow, the cause is the registry or the client.
+        let has_majority =
+            2 * (0..self.operator_count).filter(is_slow).count() < self.operator_count;
+        let is_quick = |index: &usize| !has_majority || !is_slow(index);
+        if let Some(index) = preferred
+            .filter(|index| candidates.contains(index) && is_trusted(index) && is_quick(index))
         {
             return index;
         }
@@ -342,20 +393,33 @@ impl Pool {
             candidates.sort_by_key(|index| Reverse(operators[*index].connected_until_ms));
             candidates.truncate(self.get_agreement_count());
         }
-        // Concurrent calls spread over all operators, because each has a limited lane.
+        retain_if_any(&mut candidates, is_quick);
+        // Concurrent calls spread over all operators, because each has a limited lane and read budget.
+        let is_idle = |index: &usize| {
+            let entry = &operators[*index];
+            let open_count = match traffic.is_block_read() {
+                true => entry.admissions[traffic as usize].open_count,
+                false => entry.open_count,
+            };
+            entry.is_connected(now_ms) && open_count == 0
+        };
         retain_if_any(&mut candidates, |index| {
-            operators[*index].is_connected(now_ms)
-                && (is_hedge || operators[*index].open_count == 0)
+            is_idle(index) || (is_hedge && operators[*index].is_connected(now_ms))
         });
         let find_round_trip_ms = |index: &usize| {
-            let entry = &operators[*index];
-            let is_idle = !is_hedge && entry.is_connected(now_ms) && entry.open_count == 0;
-            entry.round_trip_ms.filter(|_| is_idle)
+            (operators[*index].round_trip_ms).filter(|_| !is_hedge && is_idle(index))
         };
         if let Some(min_ms) = candidates.iter().filter_map(find_round_trip_ms).min() {
             let max_ms = min_ms + min_ms / 2 + NEAR_MARGIN_MS;
             candidates.retain(|index| find_round_trip_ms(index).is_some_and(|ms| ms <= max_ms));
         }
+        // An operator that answers writes may still lag, or drop nonces.
+        retain_if_any(&mut candidates, |index| {
+            let since_ms = now_ms.saturating_sub(SLOW_DURATION_MS);
+            is_hedge
+                && traffic.is_block_read()
+                && operators[*index].has_passed((traffic, Phase::Answer), since_ms)
+        });
         let alive_until_ms = now_ms + CONNECTION_LIFETIME_MS - ALIVE_DURATION_MS;
         retain_if_any(&mut candidates, |index| {
             is_hedge && operators[*index].is_connected(alive_until_ms)

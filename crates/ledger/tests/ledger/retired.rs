@@ -158,7 +158,7 @@ fn execute_and_answer_like_an_operator_that_prunes_nothing() {
             .count();
         let ids = [0, 1, CHUNK_LENGTH + 1].map(|id| ReceiptId(id + 100 * round));
         let pins =
-            [&operator, &reference].map(|harness| harness.reader.pin_receipts(&ids).unwrap());
+            [&operator, &reference].map(|harness| harness.reader.pin_receipts(&ids, None).unwrap());
         checkpoints.push(reference.end_period());
         operator.write_snapshot();
         assert_eq!(

@@ -1,13 +1,16 @@
 //! A mutable array of records under an incrementally updated tree.
 
+mod commits;
 mod past;
 mod pruning;
+mod recent;
 
 use std::{convert::Infallible, ops::Range};
 
 use prefetch_index::prefetch_index;
 use vidalia_types::TreeHead;
 
+use self::commits::RecentCommits;
 use crate::{
     CHUNK_LENGTH, CHUNK_LEVEL, Levels, Record, SparseChunk, TreeView, hash_groups, hash_records,
     hashing::hash_messages,
@@ -50,6 +53,7 @@ pub struct RecordTree<R, U = R> {
     /// The index and previous value of each uncommitted overwrite, in order.
     journal: Vec<(u32, R)>,
     undo_log: UndoLog<U>,
+    recent_commits: RecentCommits<U>,
     /// The allocation of the next view.
     view_buffer: Vec<[u8; 32]>,
 }
@@ -102,6 +106,7 @@ impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
             committed_count: 0,
             journal: Vec::new(),
             undo_log: UndoLog::new(),
+            recent_commits: RecentCommits::new(),
             view_buffer: Vec::new(),
         }
     }
@@ -274,6 +279,7 @@ impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
         }
         groups.dedup();
         pages.dedup();
+        self.save_recent_state(&run, &groups, &pages);
         self.rehash_groups(groups, &self.hash_sparse_pages(&pages));
         self.undo_log.add_run(run);
     }
@@ -288,7 +294,10 @@ impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
     fn free_excess_levels(&mut self) {
         let dense_count = self.records.len() - self.sparse_count * CHUNK_LENGTH;
         let base_level = choose_base_level(dense_count, self.max_base_nodes);
-        (self.levels.get_base_level()..base_level).for_each(|_| self.levels.raise_base_level());
+        for _ in self.levels.get_base_level()..base_level {
+            self.levels.raise_base_level();
+            self.recent_commits.clear();
+        }
     }
 
     fn rehash_groups(&mut self, groups: Vec<usize>, page_roots: &Nodes) {

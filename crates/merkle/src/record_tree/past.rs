@@ -94,30 +94,14 @@ impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
         Some(Page { view, subtree })
     }
 
-    /// Copies what the proof of record `index` in the last commit needs: the lowest stored node
-    /// above it, and that node's path. Returns `None` if there is no such record.
-    pub fn pin_record(&self, index: usize) -> Option<(Subtree<R>, Vec<Hash>)> {
-        self.assert_committed();
-        (index < self.committed_count).then(|| {
-            let level = self.get_lowest_level(index);
-            let root = Hash(self.levels.get_nodes(level)[index >> level]);
-            let mut path = Vec::with_capacity(32);
-            self.levels
-                .append_upper_path(level, index >> level, &mut path);
-            let subtree =
-                self.copy_subtree(index, vec![index], (level, root), self.committed_count);
-            (subtree, path)
-        })
-    }
-
     /// Returns the lowest stored level above record `index`.
-    fn get_lowest_level(&self, index: usize) -> u32 {
+    pub(super) fn get_lowest_level(&self, index: usize) -> u32 {
         (self.find_sparse_chunk(index)).map_or(self.levels.get_base_level(), |_| PAGE_LEVEL)
     }
 
     /// Copies the subtree for the proof of `index` under the node `root` of `level`. It has the
     /// current records that share a lowest stored node with any of `indexes`, which are in one chunk.
-    fn copy_subtree(
+    pub(super) fn copy_subtree(
         &self,
         index: usize,
         mut indexes: Vec<usize>,

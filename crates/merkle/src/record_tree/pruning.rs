@@ -92,6 +92,7 @@ impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
                 *record = *self.get_changed_record(index);
             }
         }
+        self.recent_commits.clear();
         if chunk_index >= self.sparse_chunks.len() {
             self.sparse_chunks.resize_with(chunk_index + 1, || None);
         }

@@ -19,6 +19,7 @@ struct Chain {
     ledger: Ledger,
     reads: BlockReads,
     admission: Admission,
+    now_ms: u64,
 }
 
 impl Chain {
@@ -45,6 +46,7 @@ impl Chain {
             ledger: Ledger::load(&context).unwrap().unwrap(),
             reads: BlockReads::default(),
             admission,
+            now_ms: START_MS,
         }
     }
 
@@ -64,7 +66,7 @@ impl Chain {
 
     fn start_read(&self, receipt_count: usize, selector: BlockSelector) -> Arc<ReadState> {
         let ids = vec![RECEIPT; receipt_count];
-        (self.reads).start_read(&self.ledger.get_reader(), ids, selector)
+        (self.reads).start_read(&self.ledger.get_reader(), ids, selector, self.now_ms)
     }
 
     fn take_nonce_request(&self, now_ms: u64) -> Option<Vec<u8>> {
@@ -153,6 +155,25 @@ fn pin_at_once_at_the_last_block_with_results() {
 }
 
 #[test]
+fn pin_the_latest_signed_block_or_the_next_one_while_it_is_recent() {
+    let mut chain = Chain::new();
+    let transfers = [0, 1, 2, 3, 4].map(|version| chain.sign_transfer(version).1);
+    let find_pin = |chain: &Chain, height| {
+        chain.find_pin(&chain.start_read(1, BlockSelector::MinHeight(Height(height))))
+    };
+    chain.execute_job(&[&[&transfers[0]], &[&transfers[1]]]);
+    assert_eq!(find_pin(&chain, 1), Some((2, 2)), "no read has preceded");
+    chain.execute_job(&[&[&transfers[2]], &[&transfers[3]], &[], &[&transfers[4]]]);
+    (chain.reads.signed_height).store(4, std::sync::atomic::Ordering::SeqCst);
+    assert_eq!(find_pin(&chain, 3), Some((4, 4)));
+    assert_eq!(find_pin(&chain, 5), Some((6, 5)));
+    (chain.reads.signed_height).store(2, std::sync::atomic::Ordering::SeqCst);
+    assert_eq!(find_pin(&chain, 3), Some((3, 3)));
+    chain.now_ms += 1_600;
+    assert_eq!(find_pin(&chain, 3), Some((6, 5)));
+}
+
+#[test]
 fn pair_no_nonce_with_the_state_of_another_block() {
     let mut chain = Chain::new();
     let _first = chain.start_read(1, BlockSelector::Nonce(Nonce([1; 32])));
@@ -181,6 +202,8 @@ fn bound_the_rate_of_nonce_requests_and_skip_readers_that_have_left() {
 #[test]
 fn bound_the_receipts_of_one_block_and_serve_the_rest_in_order() {
     let mut chain = Chain::new();
+    // No earlier block is recent, so a height identifies the pass that has pinned a read.
+    chain.now_ms += 2_000;
     let selectors = [
         BlockSelector::MinHeight(Height(1)),
         BlockSelector::Nonce(Nonce([1; 32])),

@@ -195,9 +195,9 @@ impl Cluster<'_> {
         let (pool, readers) = (self.select_pool(), &mut self.readers);
         let attempts = Attempts::new(Plan {
             traffic: if has_nonce {
-                Traffic::Write
+                Traffic::Nonce
             } else {
-                Traffic::Read
+                Traffic::Block
             },
             needs_agreement: false,
             ready_at_ms: 0,

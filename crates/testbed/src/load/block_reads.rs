@@ -1,10 +1,10 @@
 //! The block proofs of a load. They run beside its steps, and no step waits for one.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 
 use tokio::task::JoinSet;
 use vidalia_client::{BlockQuery, Client};
-use vidalia_types::{BlockRecord, Height, ReceiptId, api::MAX_PROOF_RECEIPTS};
+use vidalia_types::{BlockRecord, Height, ReceiptId};
 
 use super::clock::LoadClock;
 use crate::recording::BlockProofRecord;
@@ -38,16 +38,14 @@ impl BlockRead {
     }
 }
 
-/// The reads that share a call: those with one first operator and one minimum height, or none.
-type CallKey = (usize, Option<Height>);
-
 pub struct BlockReader {
     client: Client,
     clock: LoadClock,
     /// The blocks of the acknowledgments.
     blocks: HashMap<Height, BlockRecord>,
-    queued: BTreeMap<CallKey, Vec<(ReceiptId, BlockRead)>>,
-    calls: JoinSet<(Vec<BlockRead>, Vec<BlockProofRecord>)>,
+    /// Each with its minimum height.
+    queued: Vec<(Option<Height>, ReceiptId, BlockRead)>,
+    calls: JoinSet<(BlockRead, Vec<BlockProofRecord>)>,
     reads: Vec<BlockRead>,
     proofs: Vec<BlockProofRecord>,
 }
@@ -58,7 +56,7 @@ impl BlockReader {
             client,
             clock,
             blocks: HashMap::new(),
-            queued: BTreeMap::new(),
+            queued: Vec::new(),
             calls: JoinSet::new(),
             reads: Vec::new(),
             proofs: Vec::new(),
@@ -75,63 +73,48 @@ impl BlockReader {
 
     /// Queues a read of `receipt` in a block from `min_height` on, or by nonce if no acknowledgment
     /// has that height.
-    pub fn queue_read(
-        &mut self,
-        read: BlockRead,
-        receipt: ReceiptId,
-        (operator, min_height): CallKey,
-    ) {
+    pub fn queue_read(&mut self, read: BlockRead, receipt: ReceiptId, min_height: Option<Height>) {
         let min_height = min_height.filter(|height| self.blocks.contains_key(height));
-        let reads = self.queued.entry((operator, min_height)).or_default();
-        reads.push((receipt, read));
+        self.queued.push((min_height, receipt, read));
     }
 
+    /// The client chooses each read's operator, without knowing that of the write.
     pub fn send_queued_reads(&mut self) {
-        for ((operator, min_height), reads) in std::mem::take(&mut self.queued) {
-            for page in reads.chunks(MAX_PROOF_RECEIPTS) {
-                self.calls.spawn(fetch_page(
-                    self.client.with_first_operator(operator),
-                    self.clock,
-                    min_height.map(|height| self.blocks[&height]),
-                    page.to_vec(),
-                ));
-            }
+        for (min_height, receipt, read) in self.queued.drain(..) {
+            let known_block = min_height.map(|height| self.blocks[&height]);
+            let client = self.client.clone();
+            (self.calls).spawn(fetch_proof(client, self.clock, known_block, receipt, read));
         }
         while let Some(result) = self.calls.try_join_next() {
-            let (reads, proofs) = result.expect("a read does not panic");
-            self.reads.extend(reads);
+            let (read, proofs) = result.expect("a read does not panic");
+            self.reads.push(read);
             self.proofs.extend(proofs);
         }
     }
 
     /// Waits for the open calls, and returns all reads and their verified proofs.
     pub async fn finish_reads(mut self) -> (Vec<BlockRead>, Vec<BlockProofRecord>) {
-        for (reads, proofs) in self.calls.join_all().await {
-            self.reads.extend(reads);
+        for (read, proofs) in self.calls.join_all().await {
+            self.reads.push(read);
             self.proofs.extend(proofs);
         }
         (self.reads, self.proofs)
     }
 }
 
-async fn fetch_page(
+async fn fetch_proof(
     client: Client,
     clock: LoadClock,
     known_block: Option<BlockRecord>,
-    page: Vec<(ReceiptId, BlockRead)>,
-) -> (Vec<BlockRead>, Vec<BlockProofRecord>) {
-    let (mut ids, mut reads): (Vec<_>, Vec<_>) = page.into_iter().unzip();
-    ids.sort_unstable();
-    ids.dedup();
+    receipt: ReceiptId,
+    mut read: BlockRead,
+) -> (BlockRead, Vec<BlockProofRecord>) {
     let sent_ms = clock.get_unix_ms(clock.get_elapsed_ms());
     let query = known_block.map_or(BlockQuery::Live, BlockQuery::After);
-    let verified = client.prove_block(&ids, query).await.ok();
-    let finished_ms = Some(clock.get_elapsed_ms());
-    for read in &mut reads {
-        (read.finished_ms, read.is_proved) = (finished_ms, verified.is_some());
-    }
+    let verified = client.prove_block(&[receipt], query).await.ok();
+    (read.finished_ms, read.is_proved) = (Some(clock.get_elapsed_ms()), verified.is_some());
     let min_height = known_block.map(|block| block.height);
     let proofs = (verified.iter())
         .flat_map(|verified| BlockProofRecord::iterate_records(verified, min_height, sent_ms));
-    (reads, proofs.collect())
+    (read, proofs.collect())
 }

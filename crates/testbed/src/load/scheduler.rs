@@ -230,12 +230,8 @@ impl<'a> Scheduler<'a> {
         for index in self.nonce_reads.split_off(..due_count).unwrap_or_default() {
             let step = &steps[*index as usize];
             let read = BlockRead::new(BlockReadKind::ByNonce, step.at_ms);
-            (self.block_reader).queue_read(read, step.receipt, (self.draw_operator(), None));
+            (self.block_reader).queue_read(read, step.receipt, None);
         }
-    }
-
-    fn draw_operator(&self) -> usize {
-        rand::random_range(0..self.client.get_operator_count())
     }
 
     /// The backlog of a renewing load has no bound, so it is not drained.
@@ -270,11 +266,7 @@ impl<'a> Scheduler<'a> {
         };
         match self.is_blocked(index, now_ms) {
             true => self.block_reader.record_blocked_read(read),
-            false => (self.block_reader).queue_read(
-                read,
-                step.receipt,
-                (self.draw_operator(), min_height),
-            ),
+            false => (self.block_reader).queue_read(read, step.receipt, min_height),
         }
     }
 

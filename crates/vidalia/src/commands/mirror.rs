@@ -46,7 +46,7 @@ const TYPICAL_PROOF_BYTES: u64 = 5_000;
 /// Reads from the operators in progress; a further cache miss of that kind waits.
 const MAX_PROOF_READS: usize = 512;
 const MAX_CHECKPOINT_READS: usize = 16;
-/// The same for block proofs that share no call. Those with a nonce last as long as a write.
+/// The same for block proofs of heights that may never come.
 const MAX_BLOCK_READS: usize = 2_048;
 /// One client address gets this fraction of each.
 const ADDRESS_SHARE_DIVISOR: usize = 4;

@@ -294,6 +294,45 @@ async fn nest_the_nonces_of_a_mirror_and_share_its_calls() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn refuse_large_reads_beyond_the_throughput_of_a_mirror() {
+    let cluster = TestCluster::start().await;
+    // Connections to this listener stand for a link that carries nothing.
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let registry = json!({
+        "group_public_key": cluster.registry.group_public_key,
+        "operators": [{"api_url": format!("http://{}", listener.local_addr().unwrap())}],
+    });
+    let workspace = &cluster.workspace;
+    std::fs::write(workspace.get_path("silent.json"), registry.to_string()).unwrap();
+    let address = format!("127.0.0.1:{}", workspace.ports.base_port + 12);
+    let _mirror = workspace.spawn_command(&format!(
+        "mirror --registry silent.json --listen-address {address}"
+    ));
+    let url = format!(
+        "http://{address}/v1/proofs/block?nonce={}&wait_ms=4000",
+        Nonce([1; 32])
+    );
+    let read_receipts = async |count: u64| {
+        let body = json!({"receipts": Vec::from_iter(0..count)}).to_string();
+        Some(
+            send_request(Method::POST, &url, body)
+                .await?
+                .status
+                .as_u16(),
+        )
+    };
+    wait_until("the mirror listens", async || {
+        send_request(Method::GET, &format!("http://{address}/readyz"), "").await
+    })
+    .await;
+    let counts = [vec![256; 40], vec![16; 10]].concat();
+    let statuses = join_all(counts.into_iter().map(read_receipts)).await;
+    let refused_count = statuses[..40].iter().filter(|status| **status == Some(429));
+    assert_eq!(refused_count.count(), 8, "{statuses:?}");
+    assert_eq!(statuses[40..], [Some(200); 10]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn accept_no_replayed_or_spliced_answer_of_an_operator() {
     let cluster = TestCluster::start().await;
     let honest = cluster.create_client();

@@ -7,7 +7,7 @@ import { parseResponseJson } from "../json.js";
 import { Semaphore } from "../semaphore.js";
 import { OperatorError, type RawResponse, fetchResponse, findError } from "../transport.js";
 import { Attempts, type CallResult, WRITE_WAIT_MS } from "./policy.js";
-import { Pool, type Traffic } from "./pool.js";
+import { Pool, type Traffic, isOrdered } from "./pool.js";
 
 /** Longest time for which an operator holds a read until it can answer. */
 export const WAIT_MS = 5_000;
@@ -269,7 +269,7 @@ export class FailoverDriver {
         }
       }
     } finally {
-      cancelCalls(controllers, traffic === "read" ? SURPLUS_READ_MS : 0);
+      cancelCalls(controllers, ["read", "block"].includes(traffic) ? SURPLUS_READ_MS : 0);
       attempts.closeCalls(getMonotonicMs());
     }
     throw (
@@ -369,7 +369,7 @@ function classifyError(error: unknown, traffic?: Traffic): CallResult {
     if (TRANSIENT_CODES.includes(error.code)) return RETRY_AFTER_MS;
     if (PENDING_CODES.includes(error.code)) return "pending";
     // An error of the call, such as an incomplete upload, says nothing about its requests.
-    return traffic === "write" ? "failed" : "unconfirmed";
+    return traffic && isOrdered(traffic) ? "failed" : "unconfirmed";
   }
   if (error instanceof UnconfirmedError) return "unconfirmed";
   return error instanceof PendingError ? "pending" : "failed";

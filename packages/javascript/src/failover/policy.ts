@@ -1,6 +1,14 @@
 /** When one exchange calls which operator, without I/O; see `docs/protocol/clients.md`. */
 
-import { type Operator, type Phase, type Pool, type Traffic, filterIfAny } from "./pool.js";
+import {
+  type Operator,
+  type Phase,
+  type Pool,
+  type Traffic,
+  filterIfAny,
+  isBlockRead,
+  isOrdered,
+} from "./pool.js";
 
 const COLD_CALL_COUNT = 3;
 const MAX_SPECULATIVE_HEDGES = 8;
@@ -29,11 +37,6 @@ export interface Plan {
   readonly prefersMirrors?: boolean;
 }
 
-/** Returns the kind of call whose refusals apply. The budget of reads refuses a read with a nonce. */
-function getAdmissionTraffic({ traffic, prefersMirrors }: Plan): Traffic {
-  return traffic === "write" && prefersMirrors ? "read" : traffic;
-}
-
 /** A number is the `Retry-After` of a transient refusal, in milliseconds. */
 export type CallResult = "accepted" | "unconfirmed" | "pending" | "failed" | number;
 
@@ -44,6 +47,7 @@ interface OpenCall {
   phase: Phase;
   timeoutMs: number;
   lateAtMs: number;
+  slowAtMs: number;
   graceEndMs: number;
   isReplaced: boolean;
 }
@@ -54,6 +58,7 @@ export class Attempts {
   /** In the order of their last calls. */
   readonly #tried = new Set<Operator>();
   readonly #unconfirmed = new Set<Operator>();
+  #callCount = 0;
   #failureCount = 0;
   #waitCount = 0;
   #retryAtMs = 0;
@@ -72,7 +77,7 @@ export class Attempts {
     const previous = [...this.#calls];
     const isCold =
       this.#tried.size === 0 &&
-      (plan.traffic !== "write" || plan.prefersMirrors) &&
+      plan.traffic !== "write" &&
       plan.firstOperator === undefined &&
       pool.isCold(nowMs) &&
       this.#listMirrors(nowMs).length === 0;
@@ -94,6 +99,7 @@ export class Attempts {
     const wakeAtMs = Math.min(
       nowMs + MAX_BACKOFF_MS,
       this.#countMissingCalls() > 0 ? this.#retryAtMs : Infinity,
+      ...this.#calls.map(({ slowAtMs }) => slowAtMs),
       ...this.#listActiveCalls().map(({ lateAtMs }) =>
         lateAtMs > nowMs ? lateAtMs : nowMs + CHECK_INTERVAL_MS,
       ),
@@ -118,7 +124,7 @@ export class Attempts {
   finishCall(nowMs: number, operator: number, result: CallResult): void {
     const call = this.#findCall(operator);
     this.#releaseCall(nowMs, call);
-    const admission = call.operator.admissions[getAdmissionTraffic(this.plan)];
+    const admission = call.operator.admissions[this.plan.traffic];
     if (result === "accepted" || result === "unconfirmed") {
       admission.recordAnswer();
       if (this.plan.traffic === "write") {
@@ -154,9 +160,14 @@ export class Attempts {
   }
 
   #recordLostCalls(nowMs: number): void {
-    for (const { operator, phase, isReplaced } of this.#calls)
-      if (isReplaced && (phase === "head" || this.pool.mirrors.includes(operator)))
-        operator.recordFailure(nowMs);
+    const { traffic } = this.plan;
+    for (const { operator, phase, isReplaced, lateAtMs } of this.#calls) {
+      const hasFailed =
+        traffic === "block"
+          ? nowMs >= lateAtMs
+          : traffic === "nonce" || phase === "head" || this.pool.mirrors.includes(operator);
+      if (isReplaced && hasFailed) operator.recordFailure(nowMs);
+    }
   }
 
   #listActiveCalls(): OpenCall[] {
@@ -176,7 +187,7 @@ export class Attempts {
   /** Queues a write without a call or an answer, and returns its backoff exponent. */
   #enqueueWrite(): number | undefined {
     const isWaiting = this.#calls.length === 0 && this.#unconfirmed.size === 0;
-    if (getAdmissionTraffic(this.plan) !== "write" || !isWaiting) return undefined;
+    if (this.plan.traffic !== "write" || !isWaiting) return undefined;
     const earlierCount = this.pool.writeQueue.insertSequence(this.#queueSequence);
     return Math.floor(earlierCount / WRITES_PER_BACKOFF_STEP);
   }
@@ -202,7 +213,7 @@ export class Attempts {
 
   #isAvailable(nowMs: number, operator: Operator): boolean {
     return (
-      operator.admissions[getAdmissionTraffic(this.plan)].isOpen(nowMs) &&
+      operator.admissions[this.plan.traffic].isOpen(nowMs) &&
       operator.openCount < this.pool.maxOpenCount &&
       !this.#unconfirmed.has(operator) &&
       this.#calls.every((call) => call.operator !== operator)
@@ -254,17 +265,25 @@ export class Attempts {
     const operator =
       this.#ignoresHealth() && !isHedge
         ? this.#selectRetryOperator(candidates)
-        : pool.selectOperator(nowMs, candidates, preferred, isHedge);
+        : pool.selectOperator(nowMs, plan.traffic, candidates, preferred, isHedge);
     if (!operator) return undefined;
     const startedAtMs = Math.max(nowMs, plan.readyAtMs);
     const timeoutMs = pool.getTimeoutMs(plan.traffic, "head");
-    const times = { startedAtMs, timeoutMs, lateAtMs: startedAtMs + timeoutMs, graceEndMs: 0 };
+    const slowAtMs = startedAtMs + pool.getSlowLatencyMs(plan.traffic);
+    const times = {
+      startedAtMs,
+      timeoutMs,
+      lateAtMs: startedAtMs + timeoutMs,
+      slowAtMs,
+      graceEndMs: 0,
+    };
+    this.#callCount++;
     this.#calls.push({ operator, isBudgeted: false, phase: "head", isReplaced: false, ...times });
     this.#tried.delete(operator);
     this.#tried.add(operator);
     this.pool.writeQueue.removeSequence(this.#queueSequence);
     operator.openCount++;
-    operator.admissions[getAdmissionTraffic(plan)].openCount++;
+    operator.admissions[plan.traffic].openCount++;
     return this.#calls.at(-1);
   }
 
@@ -282,7 +301,7 @@ export class Attempts {
       nowMs < call.startedAtMs + pool.getTimeoutMs(traffic, "answer")
     )
       return 0;
-    const marginMs = traffic === "write" ? timeoutMs / 2 : 0;
+    const marginMs = isOrdered(traffic) ? timeoutMs / 2 : 0;
     const sinceMs = call.startedAtMs + marginMs;
     const isOvertaken = pool.isOvertaken(traffic, phase, sinceMs, period ?? sinceMs);
     if (!isOvertaken && phase === "answer") call.graceEndMs = nowMs + marginMs;
@@ -311,14 +330,26 @@ export class Attempts {
     call.lateAtMs -= excessMs;
   }
 
+  /** The first call of a block read gets a hedge outside the budget once it is slow. */
+  #handleSlowCall(nowMs: number, call: OpenCall): void {
+    const { traffic } = this.plan;
+    if (nowMs < call.slowAtMs) return;
+    call.slowAtMs = Infinity;
+    if (nowMs < this.pool.getBudget(traffic).busyUntilMs) return;
+    call.operator.recordSlowCall(nowMs, traffic);
+    if (isBlockRead(traffic) && this.#callCount === 1)
+      call.isReplaced = this.#tryStartCall(nowMs, true) !== undefined;
+  }
+
   #tryHedgeCall(nowMs: number, call: OpenCall): void {
+    this.#handleSlowCall(nowMs, call);
     this.#shortenTimeout(call);
     if (call.isReplaced || nowMs < call.lateAtMs) return;
     const [limit, budget] = [
       this.#assessLateCall(nowMs, call),
       this.pool.getBudget(this.plan.traffic),
     ];
-    const isPendingWrite = this.plan.traffic === "write" && call.phase === "answer";
+    const isPendingWrite = isOrdered(this.plan.traffic) && call.phase === "answer";
     const shouldDouble = isPendingWrite && this.#calls.some(({ isReplaced }) => isReplaced);
     for (let count = 0; count < 2; count++) {
       const inheritsBudget = isPendingWrite && call.isBudgeted;
@@ -350,7 +381,7 @@ export class Attempts {
   #releaseCall(nowMs: number, call: OpenCall): void {
     this.#calls = this.#calls.filter((other) => other !== call);
     call.operator.openCount--;
-    call.operator.admissions[getAdmissionTraffic(this.plan)].openCount--;
+    call.operator.admissions[this.plan.traffic].openCount--;
     if (call.isBudgeted) this.pool.getBudget(this.plan.traffic).finishHedge(nowMs);
   }
 }

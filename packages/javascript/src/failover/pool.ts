@@ -9,14 +9,25 @@ const MIN_WINDOW = 4;
 const CONNECTION_LIFETIME_MS = 10_000;
 const ALIVE_DURATION_MS = 100;
 const NEAR_MARGIN_MS = 10;
+const MIN_SLOW_MARGIN_MS = 40;
+const SLOW_DURATION_MS = 2_000;
 const MIN_TIMEOUTS_MS = { head: 200, answer: 500 };
 const INITIAL_TIMEOUTS_MS = { head: 500, answer: 800 };
 const MAX_TIMEOUT_MS = 3_000;
 /** A longer latency is that of an outage, and says nothing about the calls that follow it. */
 const MAX_SAMPLE_MS = 2 * MAX_TIMEOUT_MS;
 
-export type Traffic = "checkpoint" | "proof" | "read" | "write";
+export type Traffic = "checkpoint" | "proof" | "read" | "write" | "block" | "nonce";
 export type Phase = "head" | "answer";
+
+/** Returns whether the answer waits for the operator's lane and for a commit. */
+export function isOrdered(traffic: Traffic): boolean {
+  return traffic === "write" || traffic === "nonce";
+}
+
+export function isBlockRead(traffic: Traffic): boolean {
+  return traffic === "block" || traffic === "nonce";
+}
 
 interface Estimate {
   readonly latencyMs: number;
@@ -65,7 +76,10 @@ export class Operator {
     proof: new Admission(),
     read: new Admission(),
     write: new Admission(),
+    block: new Admission(),
+    nonce: new Admission(),
   };
+  readonly #slowUntilMs: Partial<Record<Traffic, number>> = {};
 
   constructor(readonly index: number) {}
 
@@ -75,6 +89,15 @@ export class Operator {
 
   isConnected(nowMs: number): boolean {
     return nowMs < this.connectedUntilMs;
+  }
+
+  recordSlowCall(nowMs: number, traffic: Traffic): void {
+    this.#slowUntilMs[traffic] = nowMs + SLOW_DURATION_MS;
+  }
+
+  isSlow(nowMs: number, traffic: Traffic): boolean {
+    if (nowMs < (this.#slowUntilMs[traffic] ?? 0)) return true;
+    return isBlockRead(traffic) && this.isSlow(nowMs, "write");
   }
 
   recordFailure(nowMs: number): void {
@@ -212,7 +235,7 @@ export class Pool {
     const previous = estimates.get(operator) ?? { ...sample, latencyMs: firstMs };
     const latencyMs = isOutage ? previous.latencyMs : sample.latencyMs;
     if (!operator.isConnected(sample.passedAtMs)) operator.roundTripMs = Infinity;
-    if (phase === "head" && (traffic === "read" || traffic === "write"))
+    if (phase === "head" && traffic !== "checkpoint" && traffic !== "proof")
       operator.roundTripMs = Math.min(operator.roundTripMs, sample.latencyMs);
     operator.connectedUntilMs = sample.passedAtMs + CONNECTION_LIFETIME_MS;
     estimates.set(operator, {
@@ -222,12 +245,23 @@ export class Pool {
     });
   }
 
-  getTimeoutMs(traffic: Traffic, phase: Phase): number {
+  #findMedianMs(traffic: Traffic, phase: Phase): number | undefined {
     const latenciesMs = Array.from(
       this.#getEstimates(traffic, phase).values(),
       ({ latencyMs }) => latencyMs,
     );
-    const medianMs = latenciesMs.sort((left, right) => left - right)[(latenciesMs.length - 1) >> 1];
+    return latenciesMs.sort((left, right) => left - right)[(latenciesMs.length - 1) >> 1];
+  }
+
+  /** Returns the duration after which a call is slow, which may be infinite. */
+  getSlowLatencyMs(traffic: Traffic): number {
+    if (traffic !== "write" && !isBlockRead(traffic)) return Infinity;
+    const medianMs = this.#findMedianMs(traffic, "answer") ?? Infinity;
+    return medianMs + Math.max(MIN_SLOW_MARGIN_MS, Math.floor(medianMs / 2));
+  }
+
+  getTimeoutMs(traffic: Traffic, phase: Phase): number {
+    const medianMs = this.#findMedianMs(traffic, phase);
     if (medianMs === undefined) return INITIAL_TIMEOUTS_MS[phase];
     return Math.min(Math.max(2 * medianMs, MIN_TIMEOUTS_MS[phase]), MAX_TIMEOUT_MS);
   }
@@ -241,31 +275,45 @@ export class Pool {
 
   selectOperator(
     nowMs: number,
+    traffic: Traffic,
     available: Operator[],
     preferred: number | undefined,
     isHedge: boolean,
   ): Operator | undefined {
     const isTrusted = (operator: Operator) => operator.isTrusted(nowMs);
-    const first = available.find((operator) => operator.index === preferred && isTrusted(operator));
+    const slowCount = this.operators.filter((operator) => operator.isSlow(nowMs, traffic)).length;
+    const isQuick = (operator: Operator) =>
+      2 * slowCount >= this.operators.length || !operator.isSlow(nowMs, traffic);
+    const first = available.find(
+      (operator) => operator.index === preferred && isTrusted(operator) && isQuick(operator),
+    );
     if (first) return first;
     const trusted = this.hasEnoughTrusted(nowMs)
       ? filterIfAny(available, isTrusted)
       : available
           .sort((left, right) => right.connectedUntilMs - left.connectedUntilMs)
           .slice(0, this.agreementCount);
+    const isIdle = (operator: Operator) =>
+      operator.isConnected(nowMs) &&
+      (isBlockRead(traffic) ? operator.admissions[traffic] : operator).openCount === 0;
     const connected = filterIfAny(
-      trusted,
-      (operator) => operator.isConnected(nowMs) && (isHedge || operator.openCount === 0),
+      filterIfAny(trusted, isQuick),
+      (operator) => isIdle(operator) || (isHedge && operator.isConnected(nowMs)),
     );
     const getRoundTripMs = (operator: Operator) =>
-      !isHedge && operator.isConnected(nowMs) && operator.openCount === 0
-        ? operator.roundTripMs
-        : Infinity;
+      !isHedge && isIdle(operator) ? operator.roundTripMs : Infinity;
     const minMs = Math.min(...connected.map(getRoundTripMs));
     const maxMs = minMs + Math.floor(minMs / 2) + NEAR_MARGIN_MS;
     const aliveUntilMs = nowMs + CONNECTION_LIFETIME_MS - ALIVE_DURATION_MS;
+    const hasAnswered = (operator: Operator) =>
+      isHedge &&
+      isBlockRead(traffic) &&
+      this.hasPassed(operator, traffic, "answer", nowMs - SLOW_DURATION_MS);
     const candidates = filterIfAny(
-      connected.filter((operator) => getRoundTripMs(operator) <= maxMs),
+      filterIfAny(
+        connected.filter((operator) => getRoundTripMs(operator) <= maxMs),
+        hasAnswered,
+      ),
       (operator) => isHedge && operator.isConnected(aliveUntilMs),
     );
     return candidates[this.drawNumber(candidates.length)];

@@ -117,7 +117,7 @@ class BlockReader:
         exchange = Exchange(
             f"/v1/proofs/block?nonce={nonce.hex()}&wait_ms={WRITE_WAIT_MS}",
             lambda response, _: self._verify_response(response, ids, BlockFreshness(nonce)),
-            traffic="write",
+            traffic="nonce",
             deadline_ms=deadline_ms,
         )
         proof = self._run_exchange(ids, exchange)
@@ -151,7 +151,11 @@ class BlockReader:
         # A longer wait could only return a block that is too old.
         path = f"/v1/proofs/block?min_height={min_height}&wait_ms={MAX_BLOCK_AGE_MS}"
         exchange = Exchange(
-            path, accept_response, accept_error=accept_error, deadline_ms=deadline_ms
+            path,
+            accept_response,
+            traffic="block",
+            accept_error=accept_error,
+            deadline_ms=deadline_ms,
         )
         return self._run_exchange(ids, exchange)
 

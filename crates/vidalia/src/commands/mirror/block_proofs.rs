@@ -13,10 +13,10 @@ use std::{
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, oneshot},
-    time::{Instant, sleep, timeout_at},
+    sync::{Notify, Semaphore, oneshot},
+    time::{Instant, sleep, timeout, timeout_at},
 };
-use vidalia_client::{BlockQuery, Client, ReadError};
+use vidalia_client::{BlockQuery, Client, ReadError, ThroughputWindow, WindowPermit};
 use vidalia_node::{
     http::{ApiError, ApiResult, BlockProofSource, FairSemaphore},
     mirror_metrics::MirrorCounters,
@@ -33,6 +33,12 @@ const DISPATCH_INTERVAL: Duration = Duration::from_millis(5);
 /// Reads within both limits share few calls, so the limit of connections bounds them.
 const MAX_SMALL_READ_RECEIPTS: usize = MAX_PROOF_RECEIPTS / 16;
 const MAX_HEIGHT_LEAD: u64 = 20;
+/// The window of the receipts in larger reads. Without one, a link that is a fifth too slow lets over
+/// half of all reads time out after using it. See `journal/block-proofs.md`.
+const MIN_WINDOW_RECEIPTS: usize = 32 * MAX_PROOF_RECEIPTS;
+const TARGET_READ_DURATION: Duration = Duration::from_millis(1_500);
+/// Longest wait for that window. It covers its growth when a load starts.
+const WINDOW_TIMEOUT: Duration = Duration::from_secs(1);
 
 struct QueuedRead {
     ids: Vec<ReceiptId>,
@@ -61,6 +67,9 @@ struct Shared {
     client: Client,
     counters: MirrorCounters,
     permits: FairSemaphore,
+    window: ThroughputWindow,
+    /// One read of each client address waits for `window`, so that the addresses take turns.
+    window_turns: FairSemaphore,
     batches: Mutex<BTreeMap<ReadClass, Batch>>,
     has_batch: Notify,
     /// That of the last proof, and not the highest, because heights repeat after a declared loss.
@@ -72,12 +81,14 @@ struct Shared {
 pub struct BlockMirror(Arc<Shared>);
 
 impl BlockMirror {
-    /// Spawns a task. Each read that may need a call of its own holds one of `permits`.
+    /// Spawns a task. Each read of a height far above the known one holds one of `permits`.
     pub fn start(client: Client, counters: MirrorCounters, permits: FairSemaphore) -> Self {
         let mirror = Self(Arc::new(Shared {
             client,
             counters,
             permits,
+            window: ThroughputWindow::new(MIN_WINDOW_RECEIPTS, TARGET_READ_DURATION),
+            window_turns: FairSemaphore::new(Semaphore::MAX_PERMITS, 1),
             batches: Mutex::default(),
             has_batch: Notify::new(),
             known_height: AtomicU64::new(0),
@@ -95,6 +106,19 @@ impl BlockMirror {
                 .for_each(|batch| self.spawn_call(batch));
             sleep(DISPATCH_INTERVAL).await;
         }
+    }
+
+    /// Waits for room in the window, and refuses the read after `WINDOW_TIMEOUT`.
+    async fn enter_window(&self, receipt_count: usize) -> ApiResult<WindowPermit> {
+        let acquire_permit = async {
+            let _turn = self.0.window_turns.acquire_permit().await?;
+            Ok(self.0.window.acquire_permit(receipt_count).await)
+        };
+        timeout(WINDOW_TIMEOUT, acquire_permit).await.map_err(|_| {
+            let message =
+                format!("the mirror had no capacity for this read within {WINDOW_TIMEOUT:?}");
+            ApiError::new(ErrorCode::Overloaded, message)
+        })?
     }
 
     fn queue_read(&self, read: QueuedRead) {
@@ -188,7 +212,13 @@ impl BlockProofSource for BlockMirror {
         };
         self.0.counters.proof_reads.inc();
         let max_height = self.0.known_height.load(Relaxed) + MAX_HEIGHT_LEAD;
-        let permit = match ids.len() > MAX_SMALL_READ_RECEIPTS || min_height.0 > max_height {
+        let is_large = ids.len() > MAX_SMALL_READ_RECEIPTS;
+        // Reads of a height that may never come must not fill the window.
+        let window_permit = match is_large && min_height.0 <= max_height {
+            true => Some(self.enter_window(ids.len()).await?),
+            false => None,
+        };
+        let permit = match min_height.0 > max_height {
             true => Some(self.0.permits.acquire_permit().await?),
             false => None,
         };
@@ -203,6 +233,9 @@ impl BlockProofSource for BlockMirror {
             let (result, _permit) = (timeout_at(deadline, receiver).await, permit);
             let message = "the operators have signed no such block within wait_ms";
             let result = result.ok().and_then(Result::ok);
+            if let (Some(permit), Some(Ok(_))) = (window_permit, &result) {
+                permit.finish_transfer();
+            }
             result.unwrap_or_else(|| Err(ApiError::new(ErrorCode::NotSigned, message)))
         })
     }

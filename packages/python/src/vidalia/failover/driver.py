@@ -15,7 +15,7 @@ from vidalia.answer_signature import AnswerSignature, append_nonce, split_signat
 from vidalia.committee import Committee
 from vidalia.errors import RefusedError, UnavailableError, VidaliaError
 from vidalia.failover.policy import Attempts, CallResult, Plan
-from vidalia.failover.pool import Pool, Traffic
+from vidalia.failover.pool import ORDERED_TRAFFIC, Pool, Traffic
 from vidalia.json_text import parse_response_json
 from vidalia.transport import WAIT_MS, OperatorError, Transport, parse_error
 
@@ -140,7 +140,7 @@ def _classify_error(error: VidaliaError, traffic: Traffic) -> CallResult:
         if error.code in _PENDING_CODES:
             return "pending"
         # An error of the call, such as an incomplete upload, says nothing about its requests.
-        return "failed" if traffic == "write" else "unconfirmed"
+        return "failed" if traffic in ORDERED_TRAFFIC else "unconfirmed"
     if isinstance(error, UnconfirmedError):
         return "unconfirmed"
     return "pending" if isinstance(error, PendingError) else "failed"

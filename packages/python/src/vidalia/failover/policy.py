@@ -4,7 +4,16 @@ import math
 from dataclasses import dataclass
 from typing import Literal
 
-from vidalia.failover.pool import Estimate, Operator, Phase, Pool, Traffic, filter_if_any
+from vidalia.failover.pool import (
+    BLOCK_READ_TRAFFIC,
+    ORDERED_TRAFFIC,
+    Estimate,
+    Operator,
+    Phase,
+    Pool,
+    Traffic,
+    filter_if_any,
+)
 
 _COLD_CALL_COUNT = 3
 _MAX_SPECULATIVE_HEDGES = 8
@@ -37,10 +46,6 @@ class Plan:
     first_operator: int | None = None
     prefers_mirrors: bool = False
 
-    def get_admission_traffic(self) -> Traffic:
-        """Returns the kind of call whose refusals apply: that of reads for a read with a nonce."""
-        return "read" if self.traffic == "write" and self.prefers_mirrors else self.traffic
-
 
 @dataclass
 class _OpenCall:
@@ -48,6 +53,7 @@ class _OpenCall:
     started_at_ms: int
     timeout_ms: int
     late_at_ms: int
+    slow_at_ms: int | None
     is_budgeted: bool = False
     phase: Phase = "head"
     grace_end_ms: int = 0
@@ -63,7 +69,7 @@ class Attempts:
         self._tried: dict[Operator, None] = {}
         """In the order of their last calls."""
         self._unconfirmed: set[Operator] = set()
-        self._failure_count = self._wait_count = self._retry_at_ms = 0
+        self._call_count = self._failure_count = self._wait_count = self._retry_at_ms = 0
         self._queue_sequence = 0
         """The key in `pool.write_queue`; 0 before the first poll."""
 
@@ -72,7 +78,7 @@ class Attempts:
         pool, plan, previous = self._pool, self._plan, list(self._calls.values())
         self._queue_sequence = self._queue_sequence or pool.write_queue.allocate_sequence()
         missing_count = self._count_missing_calls()
-        is_read = plan.traffic != "write" or plan.prefers_mirrors
+        is_read = plan.traffic != "write"
         is_first_read = not self._tried and is_read and plan.first_operator is None
         if is_first_read and pool.is_cold(now_ms) and not self._list_mirrors(now_ms):
             start_at_ms = plan.ready_at_ms - pool.get_timeout_ms(plan.traffic, "head")
@@ -94,6 +100,7 @@ class Attempts:
             for call in self._calls.values()
             if not call.is_replaced
         ]
+        times_ms += [call.slow_at_ms for call in self._calls.values() if call.slow_at_ms]
         if self._count_missing_calls() > 0:
             times_ms.append(self._retry_at_ms)
         return list(self._calls)[len(previous) :], min([now_ms + _MAX_BACKOFF_MS, *times_ms])
@@ -112,7 +119,7 @@ class Attempts:
 
     def finish_call(self, now_ms: int, operator: int, result: CallResult) -> None:
         call = self._release_call(now_ms, operator)
-        admission = call.operator.admissions[self._plan.get_admission_traffic()]
+        admission = call.operator.admissions[self._plan.traffic]
         if result in ("accepted", "unconfirmed"):
             admission.record_answer()
             if self._plan.traffic == "write":
@@ -144,7 +151,11 @@ class Attempts:
 
     def _record_lost_calls(self, now_ms: int) -> None:
         for call in self._calls.values():
-            if call.is_replaced and (call.phase == "head" or call.operator in self._pool.mirrors):
+            if self._plan.traffic in BLOCK_READ_TRAFFIC:
+                has_failed = self._plan.traffic == "nonce" or now_ms >= call.late_at_ms
+            else:
+                has_failed = call.phase == "head" or call.operator in self._pool.mirrors
+            if call.is_replaced and has_failed:
                 call.operator.record_failure(now_ms)
 
     def _count_missing_calls(self) -> int:
@@ -159,7 +170,7 @@ class Attempts:
 
     def _enqueue_write(self) -> int | None:
         """Queues a write without a call or an answer, and returns its backoff exponent."""
-        if self._plan.get_admission_traffic() != "write" or self._calls or self._unconfirmed:
+        if self._plan.traffic != "write" or self._calls or self._unconfirmed:
             return None
         earlier_count = self._pool.write_queue.insert_sequence(self._queue_sequence)
         return earlier_count // _WRITES_PER_BACKOFF_STEP
@@ -179,7 +190,7 @@ class Attempts:
 
     def _is_available(self, now_ms: int, operator: Operator) -> bool:
         return (
-            operator.admissions[self._plan.get_admission_traffic()].is_open(now_ms)
+            operator.admissions[self._plan.traffic].is_open(now_ms)
             and operator.open_count < self._pool.max_open_count
             and operator not in self._unconfirmed
             and operator.index not in self._calls
@@ -234,16 +245,19 @@ class Attempts:
         if self._ignores_health() and not is_hedge:
             operator = self._select_retry_operator(candidates)
         else:
-            operator = pool.select_operator(now_ms, candidates, preferred, is_hedge)
+            operator = pool.select_operator(now_ms, plan.traffic, candidates, preferred, is_hedge)
         started_at_ms = max(now_ms, plan.ready_at_ms)
         timeout_ms = pool.get_timeout_ms(plan.traffic, "head")
+        slow_latency_ms = pool.find_slow_latency_ms(plan.traffic)
+        slow_at_ms = slow_latency_ms and started_at_ms + slow_latency_ms
+        self._call_count += 1
         self._calls[operator.index] = _OpenCall(
-            operator, started_at_ms, timeout_ms, started_at_ms + timeout_ms
+            operator, started_at_ms, timeout_ms, started_at_ms + timeout_ms, slow_at_ms
         )
         self._tried[operator] = self._tried.pop(operator, None)
         self._pool.write_queue.remove_sequence(self._queue_sequence)
         operator.open_count += 1
-        operator.admissions[plan.get_admission_traffic()].open_count += 1
+        operator.admissions[plan.traffic].open_count += 1
         return self._calls[operator.index]
 
     def _assess_late_call(self, now_ms: int, call: _OpenCall) -> float:
@@ -256,7 +270,7 @@ class Attempts:
             and now_ms < call.started_at_ms + pool.get_timeout_ms(traffic, "answer")
         ):
             return 0
-        margin_ms = call.timeout_ms // 2 if traffic == "write" else 0
+        margin_ms = call.timeout_ms // 2 if traffic in ORDERED_TRAFFIC else 0
         since_ms = call.started_at_ms + margin_ms
         is_overtaken = pool.is_overtaken(traffic, call.phase, since_ms, self._get_rank(since_ms))
         if not is_overtaken and call.phase == "answer":
@@ -286,12 +300,24 @@ class Attempts:
             call.timeout_ms -= excess_ms
             call.late_at_ms -= excess_ms
 
+    def _handle_slow_call(self, now_ms: int, call: _OpenCall) -> None:
+        """The first call of a block read gets a hedge outside the budget once it is slow."""
+        if call.slow_at_ms is None or now_ms < call.slow_at_ms:
+            return
+        call.slow_at_ms, traffic = None, self._plan.traffic
+        if now_ms < self._pool.budgets[traffic].busy_until_ms:
+            return
+        call.operator.record_slow_call(now_ms, traffic)
+        if traffic in BLOCK_READ_TRAFFIC and self._call_count == 1:
+            call.is_replaced = self._try_start_call(now_ms, is_hedge=True) is not None
+
     def _try_hedge_call(self, now_ms: int, call: _OpenCall) -> None:
+        self._handle_slow_call(now_ms, call)
         self._shorten_timeout(call)
         if call.is_replaced or now_ms < call.late_at_ms:
             return
         limit, budget = self._assess_late_call(now_ms, call), self._pool.budgets[self._plan.traffic]
-        is_pending_write = self._plan.traffic == "write" and call.phase == "answer"
+        is_pending_write = self._plan.traffic in ORDERED_TRAFFIC and call.phase == "answer"
         should_double = is_pending_write and any(each.is_replaced for each in self._calls.values())
         for _ in range(2):
             inherits_budget = is_pending_write and call.is_budgeted
@@ -317,7 +343,7 @@ class Attempts:
     def _release_call(self, now_ms: int, operator: int) -> _OpenCall:
         call = self._calls.pop(operator)
         call.operator.open_count -= 1
-        call.operator.admissions[self._plan.get_admission_traffic()].open_count -= 1
+        call.operator.admissions[self._plan.traffic].open_count -= 1
         if call.is_budgeted:
             self._pool.budgets[self._plan.traffic].finish_hedge(now_ms)
         return call

@@ -8,8 +8,12 @@ from dataclasses import dataclass, field
 from statistics import median_low
 from typing import Literal, NamedTuple
 
-Traffic = Literal["checkpoint", "proof", "read", "write"]
+Traffic = Literal["checkpoint", "proof", "read", "write", "block", "nonce"]
 Phase = Literal["head", "answer"]
+
+ORDERED_TRAFFIC = ("write", "nonce")
+"""The calls whose answer waits for the operator's lane and for a commit."""
+BLOCK_READ_TRAFFIC = ("block", "nonce")
 
 _FIRST_AVOIDANCE_MS = 2_000
 _MAX_FAILURE_COUNT = 6
@@ -20,6 +24,8 @@ _MIN_WINDOW = 4
 _CONNECTION_LIFETIME_MS = 10_000
 _ALIVE_DURATION_MS = 100
 _NEAR_MARGIN_MS = 10
+_MIN_SLOW_MARGIN_MS = 40
+_SLOW_DURATION_MS = 2_000
 _MIN_TIMEOUTS_MS = {"head": 200, "answer": 500}
 _INITIAL_TIMEOUTS_MS = {"head": 500, "answer": 800}
 _MAX_TIMEOUT_MS = 3_000
@@ -68,12 +74,25 @@ class Operator:
     """The quickest head of a read or a write since the operator was last not connected."""
     open_count: int = 0
     admissions: dict[Traffic, Admission] = field(default_factory=lambda: defaultdict(Admission))
+    slow_until_ms: dict[Traffic, int] = field(default_factory=dict)
 
     def is_trusted(self, now_ms: int) -> bool:
         return self.avoided_until_ms <= now_ms and not (self.is_half_open and self.open_count)
 
     def is_connected(self, now_ms: int) -> bool:
         return now_ms < self.connected_until_ms
+
+    def is_idle(self, now_ms: int, traffic: Traffic) -> bool:
+        calls = self.admissions[traffic] if traffic in BLOCK_READ_TRAFFIC else self
+        return self.is_connected(now_ms) and not calls.open_count
+
+    def record_slow_call(self, now_ms: int, traffic: Traffic) -> None:
+        self.slow_until_ms[traffic] = now_ms + _SLOW_DURATION_MS
+
+    def is_slow(self, now_ms: int, traffic: Traffic) -> bool:
+        return now_ms < self.slow_until_ms.get(traffic, 0) or (
+            traffic in BLOCK_READ_TRAFFIC and self.is_slow(now_ms, "write")
+        )
 
     def record_failure(self, now_ms: int) -> None:
         self.connected_until_ms = 0
@@ -186,7 +205,7 @@ class Pool:
         latency_ms = previous.latency_ms if is_outage else sample.latency_ms
         if not operator.is_connected(sample.passed_at_ms):
             operator.round_trip_ms = math.inf
-        if phase == "head" and traffic in ("read", "write"):
+        if phase == "head" and traffic not in ("checkpoint", "proof"):
             operator.round_trip_ms = min(operator.round_trip_ms, sample.latency_ms)
         operator.connected_until_ms = sample.passed_at_ms + _CONNECTION_LIFETIME_MS
         estimates[operator] = Estimate(
@@ -201,29 +220,49 @@ class Pool:
         median_ms = median_low(estimate.latency_ms for estimate in estimates)
         return min(max(2 * median_ms, _MIN_TIMEOUTS_MS[phase]), _MAX_TIMEOUT_MS)
 
+    def find_slow_latency_ms(self, traffic: Traffic) -> int | None:
+        """Returns the duration after which a call is slow."""
+        estimates = self._estimates[traffic, "answer"].values()
+        if not estimates or traffic not in ("write", *BLOCK_READ_TRAFFIC):
+            return None
+        median_ms = median_low(estimate.latency_ms for estimate in estimates)
+        return median_ms + max(_MIN_SLOW_MARGIN_MS, median_ms // 2)
+
     def is_overtaken(self, traffic: Traffic, phase: Phase, since_ms: int, rank: int) -> bool:
         estimates = self._estimates[traffic, phase].values()
         votes = [item.highest_rank >= rank for item in estimates if item.passed_at_ms >= since_ms]
         return 2 * sum(votes) > len(votes)
 
     def select_operator(
-        self, now_ms: int, candidates: list[Operator], preferred: int | None, is_hedge: bool
+        self,
+        now_ms: int,
+        traffic: Traffic,
+        candidates: list[Operator],
+        preferred: int | None,
+        is_hedge: bool,
     ) -> Operator:
+        slow = {item for item in self.operators + self.mirrors if item.is_slow(now_ms, traffic)}
+        if 2 * len(slow.difference(self.mirrors)) >= len(self.operators):
+            slow.clear()
         for operator in candidates:
-            if operator.index == preferred and operator.is_trusted(now_ms):
+            if operator.index == preferred and operator.is_trusted(now_ms) and operator not in slow:
                 return operator
         if self.has_enough_trusted(now_ms):
             candidates = filter_if_any(candidates, lambda operator: operator.is_trusted(now_ms))
         else:
             candidates = sorted(candidates, key=lambda operator: -operator.connected_until_ms)
             del candidates[self.agreement_count :]
-        candidates = filter_if_any(
-            candidates, lambda item: item.is_connected(now_ms) and (is_hedge or not item.open_count)
-        )
+        candidates = filter_if_any(candidates, lambda item: item not in slow)
         if is_hedge:
+            candidates = filter_if_any(candidates, lambda item: item.is_connected(now_ms))
+            if traffic in BLOCK_READ_TRAFFIC:
+                since_ms = now_ms - _SLOW_DURATION_MS
+                candidates = filter_if_any(
+                    candidates, lambda item: self.has_passed(item, traffic, "answer", since_ms)
+                )
             alive_until_ms = now_ms + _CONNECTION_LIFETIME_MS - _ALIVE_DURATION_MS
             candidates = filter_if_any(candidates, lambda item: item.is_connected(alive_until_ms))
-        elif idle := [x for x in candidates if x.is_connected(now_ms) and not x.open_count]:
+        elif idle := [item for item in candidates if item.is_idle(now_ms, traffic)]:
             max_ms = 1.5 * min(item.round_trip_ms for item in idle) + _NEAR_MARGIN_MS
             candidates = [item for item in idle if item.round_trip_ms <= max_ms]
         return candidates[self.draw_number(len(candidates))]
