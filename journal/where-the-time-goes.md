@@ -171,3 +171,8 @@ Cost of the series: 101 core-hours.
 ## The fourth question
 
 Does scenario 41015 fail without the removed limit, and which other causes do three scenarios show that were drawn at random (463756, 897209, 669832)? The simulator shows none of the real failures, so cures need real traces.
+
+## The fifth question
+
+All four scenarios failed, and the slowest needed machine was saturated. What does its CPU time go to, what writes the hundreds of megabytes that stall its disk, and do unpaced rounds and
+proofs under the last signed block gain on real machines what they do in the simulator?
