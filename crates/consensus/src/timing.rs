@@ -133,6 +133,8 @@ pub(crate) struct Timing {
     pub max_throttle_ms: u64,
     /// How long an owner defers a request that a verified batch contains. It exceeds a loaded commit.
     pub copy_deferral_ms: u64,
+    /// How long verified requests stay indexed, unless they exceed `copy_deferral_ms` of the ordering rate.
+    pub copy_retention_ms: u64,
     /// Time after a commit by which admission knows the results of its requests.
     pub execution_ms: u64,
     /// Requests are refused while an own batch has waited this long, for whatever reason.
@@ -202,6 +204,7 @@ impl Timing {
             forked_batch_ms: PERIOD_MS / 4..PERIOD_MS / 2 + round_ms,
             max_throttle_ms: PERIOD_MS,
             copy_deferral_ms: PERIOD_MS,
+            copy_retention_ms: 5 * PERIOD_MS,
             execution_ms: PERIOD_MS / 5,
             max_waiting_ms: PERIOD_MS * 5 / 4,
         };

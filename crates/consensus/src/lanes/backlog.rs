@@ -130,7 +130,9 @@ impl Backlog {
         }
         // Peers fetch a batch that this operator holds, so its owner cannot withhold it. The time
         // counts from the admission at the latest, so faulty lanes cannot take turns to extend it.
-        let deadline_ms = copy.inserted_ms.min(request.admitted_ms) + timing.copy_deferral_ms;
+        // While honest lanes wait as long, a copy would not commit sooner and only add to their load.
+        let deferral_ms = timing.copy_deferral_ms + lanes.honest_age_ms;
+        let deadline_ms = copy.inserted_ms.min(request.admitted_ms) + deferral_ms;
         let can_commit = header.sequence > lane.committed_sequence
             && !lane.was_forked_recently(now.monotonic_ms);
         if can_commit && now.monotonic_ms < deadline_ms {

@@ -56,10 +56,9 @@ pub(crate) struct RecentRequests {
 
 impl RecentRequests {
     pub fn create_shared(context: &mut Context) -> SharedRequests {
-        let retention_ms = context.timing.copy_deferral_ms;
         let max_bytes = context
             .limits
-            .compute_ordered_bytes(retention_ms)
+            .compute_ordered_bytes(context.timing.copy_deferral_ms)
             .clamp(MAX_BATCH_BYTES, MAX_INDEXED_BYTES);
         let bucket_count = max_bytes / TRANSFER_BYTES / BUCKET_ENTRIES;
         Arc::new(Mutex::new(Self {
@@ -69,7 +68,7 @@ impl RecentRequests {
             first_number: 1,
             byte_count: 0,
             max_bytes,
-            retention_ms,
+            retention_ms: context.timing.copy_retention_ms,
         }))
     }
 

@@ -201,6 +201,8 @@ pub(crate) struct Lanes {
     committed_blocks: VecDeque<(u64, usize)>,
     /// The part of the ordering rate that they used.
     pub load_percent: usize,
+    /// The age of the oldest uncommitted batch that `f + 1` lanes reach, as of the last scan.
+    pub honest_age_ms: u64,
     /// Set while execution is behind.
     pub is_window_closed: bool,
     /// The weight of all batches that have become ready, or have committed before that.
@@ -231,6 +233,7 @@ impl Lanes {
             max_lane_bytes: context.limits.lane_bytes,
             committed_blocks: VecDeque::new(),
             load_percent: 0,
+            honest_age_ms: 0,
             forked_bytes: 0,
             is_window_closed: false,
             processed_bytes: 0,
@@ -283,6 +286,11 @@ impl Lanes {
     pub fn scan_reports(&mut self, context: &Context, now_ms: u64, peers: &Peers) {
         let forked = self.lanes.iter().filter(|lane| lane.is_forked(now_ms));
         self.forked_bytes = forked.map(|lane| lane.byte_count).sum();
+        let get_age_ms = |lane: &Lane| lane.get_head().map_or(0, |head| now_ms - head.held_ms);
+        let mut ages_ms = Vec::from_iter(self.lanes.iter().map(get_age_ms));
+        self.honest_age_ms = *ages_ms
+            .select_nth_unstable(context.committee.get_quorum() - 1)
+            .1;
         for index in 0..self.lanes.len() {
             if self.lanes[index].unready_bytes == 0 {
                 continue;

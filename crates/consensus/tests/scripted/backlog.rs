@@ -73,6 +73,24 @@ fn send_copy_if_the_other_batch_does_not_commit() {
 }
 
 #[test]
+fn defer_copy_for_longer_while_an_honest_lane_waits_too() {
+    let mut harness = Harness::start_fresh(3);
+    let [request, other] = [0, 1].map(|nonce| build_request(nonce, 0));
+    let batches = [build_batch(1, 1, &request), build_batch(2, 1, &other)];
+    harness.deliver_message(1, Body::Batch(batches[0].clone()));
+    harness.deliver_message(2, Body::Batch(batches[1].clone()));
+    harness.consensus.submit_request(&request);
+    assert!(collect_sent_requests(&mut harness, 4_000).is_empty());
+    harness.deliver_message(2, Body::Batch(build_batch(2, 2, &build_request(2, 0))));
+    assert!(collect_sent_requests(&mut harness, 1_000).is_empty());
+    commit_batches(
+        &mut harness,
+        &[batches[1].clone(), build_batch(2, 2, &build_request(2, 0))],
+    );
+    assert_eq!(collect_sent_requests(&mut harness, 200), [request]);
+}
+
+#[test]
 fn defer_no_copy_for_a_batch_that_cannot_commit() {
     let request = build_request(0, 0);
     let mut unsigned = build_batch(1, 1, &request);
