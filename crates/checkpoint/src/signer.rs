@@ -19,7 +19,7 @@ use crate::{
     schedule::{PERIOD_RETRY_MS, Schedule},
     slot::{Collection, Slot},
     statistics::{Fault, FaultLog},
-    store::{Store, VerifiedSignature},
+    store::{ALL_PERIODS, Store, VerifiedSignature},
 };
 
 mod inbound;
@@ -205,6 +205,17 @@ impl ThresholdSigner {
         self.eager_heights.insert(height, Attempts::default());
         if self.eager_heights.len() > MAX_EAGER_HEIGHTS {
             self.eager_heights.pop_first();
+        }
+    }
+
+    /// Returns the newest period of `handle_sealed`, and the newest of those that is signed.
+    pub fn find_newest_periods(&self) -> Option<(Period, Period)> {
+        match (
+            self.store.find_newest_period()?,
+            self.store.find_newest_signed(ALL_PERIODS)?,
+        ) {
+            (Subject::Period(sealed), Subject::Period(signed)) => Some((sealed, signed)),
+            _ => None,
         }
     }
 

@@ -142,12 +142,10 @@ fn sign_current_block_without_delay_during_lookups_of_old_blocks() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: lookups of old blocks delay a current one")]
 fn request_current_block_without_delay_during_lookups_of_old_blocks() {
     let [expected_ms, actual_ms] = [0, 199].map(|count| measure_signature_delay_ms(count, true));
-    assert!(actual_ms <= expected_ms + 400, "{actual_ms} ms");
     assert!(
         actual_ms <= expected_ms + STEP_MS,
-        "known issue: lookups of old blocks delay a current one from {expected_ms} to {actual_ms} ms"
+        "lookups of old blocks delay a current one from {expected_ms} to {actual_ms} ms"
     );
 }

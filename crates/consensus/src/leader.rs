@@ -14,6 +14,7 @@ use vidalia_types::{
 use crate::{
     BatchQuery, Body, Opening, Proposal, Statement,
     chain::Chain,
+    checkpoint_pacer::{CheckpointPacer, Role},
     context::Context,
     lanes::{Capacity, Lanes},
     ordering::{Selector, may_order_batches},
@@ -26,6 +27,7 @@ pub(crate) struct ProposalInputs<'a> {
     pub chain: &'a Chain,
     pub lanes: &'a Lanes,
     pub peers: &'a Peers,
+    pub pacer: &'a CheckpointPacer,
     pub view_certificate: ComplaintCertificate,
     pub max_final_height: Height,
     /// True while a period is late, so that blocks carry only time.
@@ -295,6 +297,12 @@ impl Leader {
             let allowance = context
                 .limits
                 .compute_allowance(timestamp_ms - tip.position.timestamp_ms);
+            let allowance = allowance.min(inputs.pacer.compute_allowance(
+                (context, inputs.lanes),
+                now,
+                (&inputs.chain.committed, &tip.position),
+                Role::Leader,
+            ));
             self.selector.select_batches(
                 context,
                 now.monotonic_ms,

@@ -16,6 +16,7 @@ mod backoff;
 mod bounded_list;
 mod certificate;
 mod chain;
+mod checkpoint_pacer;
 mod context;
 mod deadline_budget;
 mod engine;

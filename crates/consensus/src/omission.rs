@@ -4,6 +4,9 @@
 //! leader orders by due time, so a commit *passes over* every batch that was due at its time or, if
 //! its block is full, before one of the block's batches. Batches age only in such commits.
 //! A busy registry may saturate any leader, so its blocks count as full for up to twice `Timing::load_ms`.
+//!
+//! A block with room to spare also passes over every lane that has been *stalled* for `Timing::stall_ms`,
+//! whatever the load, the reports and the size of its next batch.
 
 use std::collections::VecDeque;
 
@@ -17,40 +20,56 @@ const MAX_PASSING_COMMITS: usize = 7;
 /// Leader timeouts for which commits are remembered, which exceeds every deadline.
 const RETAINED_TIMEOUTS: u64 = 8;
 
+/// A commit passes over a lane if either time of that lane is before its own.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct LaneTimes {
+    pub due_ms: u64,
+    pub stalled_ms: u64,
+}
+
 /// Detects a leader that gives a lane less than its equal share of the ordering rate.
 #[derive(Default)]
 pub(crate) struct OmissionMonitor {
     view_start_ms: u64,
-    /// For each recent commit of the current view, the due time that it has passed and its own time.
-    /// Both ascend.
-    commits: VecDeque<(u64, u64)>,
+    /// Bytes by which the last batches of the blocks of this view have exceeded their allowances.
+    pub excess_bytes: usize,
+    /// For each recent commit of the current view, the times that it has passed and its own time.
+    /// All ascend.
+    commits: VecDeque<(LaneTimes, u64)>,
 }
 
 impl OmissionMonitor {
     pub fn new(view_start_ms: u64) -> Self {
         Self {
             view_start_ms,
-            commits: VecDeque::new(),
+            ..Self::default()
         }
     }
 
-    /// Records a commit at `now_ms` that passes over the batches that were due before `passed_ms`.
-    pub fn record_commit(&mut self, now_ms: u64, passed_ms: u64, timeout_ms: u64) {
+    pub fn record_block(&mut self, byte_count: usize, allowance: usize) {
+        self.excess_bytes = (self.excess_bytes + byte_count).saturating_sub(allowance);
+    }
+
+    /// Records a commit at `now_ms` that passes over the lanes with times before `passed`.
+    pub fn record_commit(&mut self, now_ms: u64, passed: LaneTimes, timeout_ms: u64) {
         while self.commits.len() > MAX_PASSING_COMMITS
             && now_ms > self.commits[1].1 + RETAINED_TIMEOUTS * timeout_ms
         {
             self.commits.pop_front();
         }
-        let previous_ms = self.commits.back().map_or(0, |(passed_ms, _)| *passed_ms);
-        self.commits
-            .push_back((passed_ms.clamp(previous_ms, now_ms), now_ms));
+        let (previous, _) = self.commits.back().copied().unwrap_or_default();
+        let passed = LaneTimes {
+            due_ms: passed.due_ms.clamp(previous.due_ms, now_ms),
+            stalled_ms: passed.stalled_ms.max(previous.stalled_ms),
+        };
+        self.commits.push_back((passed, now_ms));
     }
 
-    /// Returns when the first commit passed over `due_ms`, if more than `MAX_PASSING_COMMITS` have.
-    fn find_omission_start_ms(&self, due_ms: u64) -> Option<u64> {
-        let index = self
-            .commits
-            .partition_point(|(passed_ms, _)| *passed_ms <= due_ms);
+    /// Returns when the first commit passed over `times`, if more than `MAX_PASSING_COMMITS` have.
+    fn find_omission_start_ms(&self, times: LaneTimes) -> Option<u64> {
+        let index = self.commits.partition_point(|(passed, _)| {
+            passed.due_ms <= times.due_ms && passed.stalled_ms <= times.stalled_ms
+        });
         (self.commits.len() > index + MAX_PASSING_COMMITS).then(|| self.commits[index].1)
     }
 
@@ -64,18 +83,25 @@ impl OmissionMonitor {
         timeout_ms: u64,
     ) -> Option<u64> {
         let omissions = lanes.lanes.iter().filter_map(|lane| {
-            let due_ms = lane
-                .find_due_ms(context, self.view_start_ms)?
-                .max(lane.max_penalty_end_ms);
+            let times = LaneTimes {
+                due_ms: (lane.find_due_ms(context, self.view_start_ms)?)
+                    .max(lane.max_penalty_end_ms),
+                stalled_ms: (lane.find_stall_start_ms(self.view_start_ms)?)
+                    .max(lane.max_penalty_end_ms),
+            };
             Some((
-                self.find_omission_start_ms(due_ms)?,
+                self.find_omission_start_ms(times)?,
                 lane.find_commit(lane.committed_sequence),
             ))
         });
         let single_ms = omissions.clone().map(|(start_ms, _)| start_ms).min()? + timeout_ms * 5 / 2;
         let mut start_times_ms = Vec::from_iter(omissions.filter_map(|(start_ms, commit)| {
             let commit_ms = commit.map_or(0, |commit| commit.time_ms);
-            Some(start_ms.max(self.find_omission_start_ms(commit_ms)?))
+            let times = LaneTimes {
+                due_ms: commit_ms,
+                stalled_ms: commit_ms,
+            };
+            Some(start_ms.max(self.find_omission_start_ms(times)?))
         }));
         start_times_ms.sort_unstable();
         let majority_ms = start_times_ms.get(lanes.lanes.len() / 2);

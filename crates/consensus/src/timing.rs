@@ -43,9 +43,9 @@ pub(crate) struct Timing {
     /// A complaint is repeated after the lower bound, and then at the upper one.
     pub complaint_resend_ms: Range<u64>,
     pub report_scan_ms: u64,
-    /// Longest wait for a quorum of reports, which Byzantine peers and one absent honest operator
-    /// can prevent.
-    pub quorum_report_timeout_ms: u64,
+    /// Longest time without a commit of a lane that a busy leader or missing reports excuse. Byzantine
+    /// peers can supply the load, and with one absent honest operator they can prevent the reports.
+    pub stall_ms: u64,
 
     /// Time between two proposals without requests. With requests it may be half as long.
     pub round_ms: u64,
@@ -158,7 +158,7 @@ impl Timing {
             notice_lead_ms: timeout_ms / 15,
             complaint_resend_ms: 5 * step_ms..MAX_CHECKPOINT_LAG_MS / 2,
             report_scan_ms: step_ms / 2,
-            quorum_report_timeout_ms: PERIOD_MS + MAX_CHECKPOINT_LAG_MS,
+            stall_ms: PERIOD_MS * 5 / 4,
 
             round_ms,
             tick_ms: step_ms / 4,

@@ -11,6 +11,7 @@ use vidalia_types::{
 use crate::{
     BatchQuery, Body, Statement,
     chain::{AncestryError, Chain, Tip},
+    checkpoint_pacer::{CheckpointPacer, Role},
     context::Context,
     lanes::{Lanes, Repair, Scheduler},
     ordering::may_order_batches,
@@ -59,6 +60,7 @@ pub(crate) struct VoteInputs<'a> {
     pub lanes: &'a Lanes,
     pub repair: &'a mut Repair,
     pub scheduler: &'a Scheduler,
+    pub pacer: &'a CheckpointPacer,
     pub max_final_height: Height,
     pub timeout_ms: u64,
     pub min_parent_round: Round,
@@ -273,7 +275,11 @@ impl Voter {
                 allowance,
             });
         }
-        let is_early = block.timestamp_ms > now.unix_ms + MAX_CLOCK_OFFSET_MS
+        let positions = (&inputs.chain.committed, &tip.position);
+        let paced_bytes =
+            (inputs.pacer).compute_allowance((context, inputs.lanes), now, positions, Role::Voter);
+        let is_early = (!batches.is_empty() && bytes_before_last >= paced_bytes)
+            || block.timestamp_ms > now.unix_ms + MAX_CLOCK_OFFSET_MS
             || (block.is_final && block.height > inputs.max_final_height);
         let may_vote = !is_early && self.pace.try_take(now.monotonic_ms, 1);
         Ok(may_vote.then(|| {

@@ -46,6 +46,9 @@ struct Arguments {
     /// The time that work takes on the slowest machine, in percent.
     #[arg(long)]
     max_cost_percent: Option<u64>,
+    /// The machines that their host freezes for nearly half of the time.
+    #[arg(long)]
+    starved_machine_count: Option<usize>,
     #[arg(long)]
     packet_ns: Option<u64>,
     #[arg(long)]
@@ -112,6 +115,9 @@ fn build_test(arguments: &Arguments, name: &str, seed: u64) -> LoadTest {
     }
     test.faults
         .extend(arguments.fault.iter().cloned().map(LoadFault::Byzantine));
+    if let Some(count) = arguments.starved_machine_count {
+        test.hardware.starved_machine_count = count;
+    }
     test.faulty_leader_count = arguments.faulty_leader_count;
     if let Some(copy_count) = arguments.copy_count {
         test.copy_counts = copy_count.into()..=copy_count.into();

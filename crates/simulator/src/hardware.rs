@@ -10,8 +10,9 @@ pub struct Hardware {
     pub cpu_millicores: u64,
     /// The time that work takes on the fastest and the slowest machine. Most are near the first.
     pub cost_percents: (u64, u64),
-    /// Whether the host freezes an eighth of the machines, for 30 to 500 ms at a time.
-    pub has_freezes: bool,
+    /// The machines that their host freezes for 45% of the time, 30 to 500 ms at a time. For each of
+    /// them, a sixteenth of all machines freezes, the others less often.
+    pub starved_machine_count: usize,
     /// The CPU share of a verification thread, relative to that of the core.
     pub worker_weight_percent: u64,
     /// CPU time of the execution of one request, which grows with the state.
@@ -43,7 +44,7 @@ impl Hardware {
     pub const REFERENCE: Self = Self {
         cpu_millicores: 2_000,
         cost_percents: (100, 100),
-        has_freezes: false,
+        starved_machine_count: 0,
         worker_weight_percent: 100,
         execution_ns: 3_500,
         has_network_core: false,
@@ -85,7 +86,7 @@ impl Hardware {
     /// a third one for packets of 1,500 bytes.
     pub const STANDARD: Self = Self {
         cost_percents: (90, 150),
-        has_freezes: true,
+        starved_machine_count: 2,
         worker_weight_percent: 41,
         execution_ns: 6_000,
         has_network_core: true,

@@ -183,31 +183,21 @@ fn run_slow_signer(load_ms: u64, faulty_leader_count: usize) -> Runs {
 }
 
 #[test]
-#[should_panic(expected = "known issue: blocks commit faster than a needed signer executes")]
 fn sign_on_time_with_a_slow_signer_while_faulty_voters_withhold_their_shares() {
     let (settled_ms, load_ms) = (ONSET_MS + 8_000, 50_000);
     let runs = run_slow_signer(load_ms, 0);
     let lag_ms = runs.compute_max(|report| report.compute_max_lag_ms(settled_ms..));
-    assert!(
-        lag_ms <= MAX_CHECKPOINT_LAG_MS,
-        "known issue: blocks commit faster than a needed signer executes: {lag_ms} ms"
-    );
+    assert!(lag_ms <= MAX_CHECKPOINT_LAG_MS, "{lag_ms} ms");
     assert!(runs.compute_max(LoadReport::compute_max_commit_gap_ms) <= 1_500);
     let rate = runs.compute_min(|report| report.compute_committed_rate(settled_ms, load_ms));
     assert!(rate >= 11_000);
 }
 
 #[test]
-#[should_panic(
-    expected = "known issue: a faulty leader commits faster than a needed signer executes"
-)]
 fn sign_on_time_with_a_slow_signer_while_the_leader_withholds_its_shares() {
     let runs = run_slow_signer(15_000, 1);
     let lag_ms = runs.compute_max(|report| report.compute_max_lag_ms(ONSET_MS + 8_000..));
-    assert!(
-        lag_ms <= MAX_CHECKPOINT_LAG_MS,
-        "known issue: a faulty leader commits faster than a needed signer executes: {lag_ms} ms"
-    );
+    assert!(lag_ms <= MAX_CHECKPOINT_LAG_MS, "{lag_ms} ms");
 }
 
 #[test]

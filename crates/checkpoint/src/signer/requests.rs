@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use vidalia_types::{Now, Recipient};
+use vidalia_types::{Height, Now, Recipient};
 
 use super::ThresholdSigner;
 use crate::{
@@ -65,7 +65,9 @@ impl ThresholdSigner {
             return;
         };
         let quorum = active.keys.committee.get_quorum();
-        let due = self.schedule.take_due(now.monotonic_ms, &self.store);
+        let current_height =
+            (self.eager_heights.keys().next()).map_or(Height(u64::MAX), |height| *height);
+        let due = (self.schedule).take_due(now.monotonic_ms, &self.store, current_height);
         let Some(&oldest) = due.last() else {
             return;
         };
@@ -97,7 +99,8 @@ impl ThresholdSigner {
             if share_count >= quorum && (is_period || is_gap || subject == oldest) {
                 slot.collection.shares.mark_overdue();
             }
-            self.combinable.insert(subject);
+            self.combinable
+                .extend((share_count >= quorum).then_some(subject));
             let needs_all_peers = is_gap
                 && (is_period || std::mem::replace(&mut slot.collection.is_gap_sampled, true));
             if needs_all_peers || !is_member || slot.late_from_ms.is_none() {

@@ -12,7 +12,7 @@ use super::Consensus;
 use crate::{
     Action, CommittedBlock, ForkEvidence, VerifiedBatches,
     lanes::{Demand, ReceivedBatch},
-    omission::SATURATING_LOAD_PERCENT,
+    omission::{LaneTimes, SATURATING_LOAD_PERCENT},
 };
 
 impl Consensus {
@@ -104,8 +104,9 @@ impl Consensus {
         self.own_lane
             .record_queue_delay(&self.context, now_ms, queue_ms);
         let delay_ms = (self.scheduler).measure_delay_ms(&self.context, now_ms, &self.lanes);
-        let has_queue =
-            delay_ms > self.context.timing.max_verification_delay_ms || self.is_execution_behind();
+        let has_queue = delay_ms > self.context.timing.max_verification_delay_ms
+            || self.is_execution_behind()
+            || self.pacer.is_limiting();
         let observed = (self.lanes.processed_bytes, has_queue);
         (self.capacity).update_estimate(&mut self.context, now_ms, &self.peers, observed);
     }
@@ -208,9 +209,9 @@ impl Consensus {
             })
     }
 
-    /// Completes `commit` with the batches that have arrived, and advances their lanes. Returns the due
-    /// time that it passes over; see `omission`.
-    pub(super) fn commit_batches(&mut self, now_ms: u64, commit: &mut CommittedBlock) -> u64 {
+    /// Completes `commit` with the batches that have arrived, and advances their lanes. Returns the
+    /// times that it passes over; see `omission`.
+    pub(super) fn commit_batches(&mut self, now_ms: u64, commit: &mut CommittedBlock) -> LaneTimes {
         let (mut byte_count, mut last_due_ms) = (0, 0);
         for (reference, batch) in commit.block.batches.iter().zip(&mut commit.batches) {
             let lane = self.context.committee.find_index(reference.lane);
@@ -229,15 +230,19 @@ impl Consensus {
         let interval_ms = commit.block.timestamp_ms.saturating_sub(parent_ms);
         self.capacity.record_block(&self.context, interval_ms);
         let allowance = self.context.limits.compute_allowance(interval_ms);
-        let is_full = byte_count >= allowance || commit.batches.len() == MAX_BLOCK_BATCHES;
+        let is_full = byte_count >= allowance
+            || commit.batches.len() == MAX_BLOCK_BATCHES
+            || self.pacer.has_limit(&self.context, now_ms);
+        let has_room = !is_full && self.omissions.excess_bytes == 0;
+        self.omissions.record_block(byte_count, allowance);
+        (self.pacer).record_commit(commit.block.timestamp_ms, byte_count);
         self.lanes.record_block(&self.context, now_ms, byte_count);
         let queueing_ms = u64::from(self.lanes.load_percent >= SATURATING_LOAD_PERCENT)
             * 2
             * self.context.timing.load_ms;
-        if is_full {
-            last_due_ms
-        } else {
-            last_due_ms.max(now_ms.saturating_sub(queueing_ms))
+        LaneTimes {
+            due_ms: last_due_ms.max(u64::from(!is_full) * now_ms.saturating_sub(queueing_ms)),
+            stalled_ms: u64::from(has_room) * now_ms.saturating_sub(self.context.timing.stall_ms),
         }
     }
 }

@@ -196,7 +196,7 @@ impl Consensus {
         for mut commit in committed {
             self.try_pass_newcomer_fence(commit.block.round);
             self.execution_delay.record_commit(now_ms);
-            let passed_ms = self.commit_batches(now_ms, &mut commit);
+            let passed = self.commit_batches(now_ms, &mut commit);
             if commit.block.round.view == self.get_view() {
                 let highest = self.chain.get_block(&self.chain.highest.data.block_hash);
                 let highest_ms = highest.map(|block| block.timestamp_ms);
@@ -204,7 +204,7 @@ impl Consensus {
                 self.monitor
                     .record_commit(now, commit.block.timestamp_ms, highest_ms, &measured);
                 self.omissions
-                    .record_commit(now_ms, passed_ms, self.monitor.get_timeout_ms());
+                    .record_commit(now_ms, passed, self.monitor.get_timeout_ms());
             }
             tracing::debug!(height = %commit.block.height, batch_count = commit.batches.len(), held_bytes = self.lanes.byte_count, backlog_blocks = self.get_backlog_blocks(), "committed");
             self.context.actions.push(Action::Commit(commit));

@@ -16,12 +16,13 @@ use serde::{Deserialize, Serialize};
 use vidalia_peers::RateLimiter;
 use vidalia_types::{
     BlsSignature, ChainPosition, Committee, Epoch, Height, LeaderSchedule, Now, OperatorId,
-    ParsedBatch, Round, SafetyState, View, split_payload,
+    ParsedBatch, Period, Round, SafetyState, View, split_payload,
 };
 
 use crate::{
     Action, Body, LocalOperator, MAX_UNEXECUTED_BLOCKS, Progress, VotedBlock,
     chain::Chain,
+    checkpoint_pacer::CheckpointPacer,
     context::Context,
     execution_delay::ExecutionDelay,
     handover_votes::HandoverVotes,
@@ -123,6 +124,7 @@ pub struct Consensus {
     next_fork_reports_ms: BTreeMap<OperatorId, u64>,
     executed_height: Height,
     execution_delay: ExecutionDelay,
+    pacer: CheckpointPacer,
     /// Whether an honest member's commits are so far ahead that clients are served sooner there.
     is_lagging: bool,
     /// The leader that gets a report in the packet of the next durable vote.
@@ -191,6 +193,7 @@ impl Consensus {
             probe_budgets: RateLimiter::new(request_rate, request_rate),
             next_fork_reports_ms: BTreeMap::new(),
             execution_delay: ExecutionDelay::default(),
+            pacer: CheckpointPacer::default(),
             is_lagging: false,
             unsynced_report: None,
             due_report: None,
@@ -263,6 +266,12 @@ impl Consensus {
         self.schedule.clone_from(schedule);
         self.switch_ready_ms =
             is_switch_ready.then(|| self.switch_ready_ms.unwrap_or(now.monotonic_ms));
+    }
+
+    /// Reports the newest period that this operator has `sealed`, and the newest that is `signed`.
+    /// The host calls this with each poll.
+    pub fn set_periods(&mut self, now: Now, sealed: Period, signed: Period) {
+        (self.pacer).record_periods(&self.context, now.monotonic_ms, (sealed, signed));
     }
 
     /// This operator neither proposes nor votes for a final block above `height`.
@@ -584,6 +593,7 @@ impl Consensus {
             chain: &self.chain,
             lanes: &self.lanes,
             peers: &self.peers,
+            pacer: &self.pacer,
             view_certificate: self.safety.view_certificate,
             max_final_height: match self.overrides.is_switch_deferred {
                 true => Height(0),
@@ -611,6 +621,7 @@ impl Consensus {
             lanes: &self.lanes,
             repair: &mut self.repair,
             scheduler: &self.scheduler,
+            pacer: &self.pacer,
             timeout_ms: self.monitor.get_timeout_ms(),
             min_parent_round: self.min_parent_round,
         };

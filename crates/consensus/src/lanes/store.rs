@@ -98,11 +98,18 @@ impl Lane {
         self.get_slot(self.committed_sequence + 1)
     }
 
+    /// Returns since when the next batch has been held without a commit of the lane, in the view that
+    /// began at `view_start_ms`.
+    pub fn find_stall_start_ms(&self, view_start_ms: u64) -> Option<u64> {
+        let commit_ms = self.find_commit_ms(self.committed_sequence).unwrap_or(0);
+        Some(self.get_head()?.held_ms.max(commit_ms).max(view_start_ms))
+    }
+
     /// Returns when an equal share of the ordering rate would have carried the next batch to commit,
     /// from when it is ready. The wait for reports starts no earlier than `view_start_ms`.
     pub fn find_due_ms(&self, context: &Context, view_start_ms: u64) -> Option<u64> {
         let head = self.get_head()?;
-        let latest_ms = head.held_ms.max(view_start_ms) + context.timing.quorum_report_timeout_ms;
+        let latest_ms = self.find_stall_start_ms(view_start_ms)? + context.timing.stall_ms;
         let ready_ms = head
             .ready_ms
             .map_or(latest_ms, |ready_ms| ready_ms.min(latest_ms));

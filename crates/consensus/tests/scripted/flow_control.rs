@@ -126,7 +126,7 @@ fn count_batch_as_omitted_only_from_when_quorum_reports_it() {
     let mut harness = Harness::start_fresh(3);
     harness.deliver_message(1, Body::Batch(build_batch(1, 1, &build_request(0, 0))));
     harness.deliver_reports(&[1], [0, 1, 0, 0]);
-    let block = harness.extend_chain(None, 30, 100);
+    let block = harness.extend_chain(None, 20, 100);
     harness.deliver_reports(&[2], [0, 1, 0, 0]);
     let block = harness.extend_chain(Some(block), 15, 100);
     assert!(!harness.has_complained());
@@ -138,7 +138,7 @@ fn count_batch_as_omitted_only_from_when_quorum_reports_it() {
 fn complain_late_about_omitted_batch_without_quorum_of_reports() {
     let mut harness = Harness::start_fresh(3);
     harness.deliver_message(1, Body::Batch(build_batch(1, 1, &build_request(0, 0))));
-    let block = harness.extend_chain(None, 64, 100);
+    let block = harness.extend_chain(None, 39, 100);
     assert!(!harness.has_complained());
     harness.extend_chain(Some(block), 3, 100);
     assert!(harness.has_complained());
@@ -476,9 +476,10 @@ fn run_loaded_rounds(
                 .batches
                 .extend(batches.map(|batch| build_reference(&batch)));
         }
-        harness
-            .consensus
-            .submit_request(&build_request(index as u32, 0));
+        // The own lane is never ordered, so it is idle in a test of complaints.
+        if delay_count == 0 {
+            (harness.consensus).submit_request(&build_request(index as u32, 0));
+        }
         harness.deliver_block(&block, None);
         harness.advance_time(100);
         parent = Some(block);

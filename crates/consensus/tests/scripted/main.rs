@@ -3,6 +3,7 @@
 mod backlog;
 mod bounds;
 mod capacity;
+mod checkpoint_pacing;
 mod flow_control;
 mod harness;
 mod laggards;

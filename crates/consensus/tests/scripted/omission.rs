@@ -53,28 +53,26 @@ fn bound_omission_by_quick_and_slow_leaders() {
         actual_ms,
         [
             [1_600, 2_400],
-            [5_600, 6_400],
-            [6_600, 7_400],
-            [10_600, 11_400]
+            [1_900, 1_800],
+            [4_100, 4_800],
+            [4_100, 4_800]
         ]
     );
 }
 
 #[test]
-#[should_panic(expected = "known issue: a faulty leader can omit a lane for over 5 s")]
 fn complain_about_every_omission_within_the_deadline_of_a_period() {
     let offsets_ms = Vec::from_iter((0..PERIOD_MS).step_by(100));
     let omissions_ms = [(true, true), (false, false), (false, true)]
         .map(|(is_reported, is_busy)| measure_omission_ms(&offsets_ms, is_reported, is_busy));
     assert!(
         omissions_ms.iter().all(|omission_ms| *omission_ms <= 5_000),
-        "known issue: a faulty leader can omit a lane for over 5 s: {omissions_ms:?}"
+        "{omissions_ms:?}"
     );
 }
 
 /// At 500 requests a second, an equal share carries a batch of 190 KB in 11 s.
 #[test]
-#[should_panic(expected = "known issue: a faulty leader can omit a large batch for over 5 s")]
 fn complain_about_omitted_large_batch_within_the_deadline_of_a_period() {
     let mut harness = Harness::start_with_rate(3, 500);
     harness.deliver_reports(&[1, 2], [0, 1, 1, 0]);
@@ -91,8 +89,5 @@ fn complain_about_omitted_large_batch_within_the_deadline_of_a_period() {
         block = harness.extend_chain(Some(block), 1, 100);
     }
     let omission_ms = harness.now.monotonic_ms - start_ms;
-    assert!(
-        omission_ms <= 5_000,
-        "known issue: a faulty leader can omit a large batch for over 5 s: {omission_ms} ms"
-    );
+    assert!(omission_ms <= 5_000, "{omission_ms} ms");
 }

@@ -405,14 +405,14 @@ fn wait_for_reports_of_an_old_batch_again_in_each_view() {
     harness.deliver_message(1, Body::Batch(build_batch(1, 1, &build_request(0, 0))));
     harness.advance_time(12_000);
     let mut parent = None;
-    for index in 1..=70 {
+    for index in 1..=45 {
         let block = harness.build_block(parent.as_ref(), 4, index);
         harness.deliver_block(&block, (index == 1).then(|| build_opening(4)));
         harness.advance_time(100);
         parent = Some(block);
         match index {
             1 => _ = harness.has_complained(),
-            60 | 70 => assert_eq!(harness.has_complained(), index == 70),
+            35 | 45 => assert_eq!(harness.has_complained(), index == 45),
             _ => {}
         }
     }

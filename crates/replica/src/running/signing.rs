@@ -43,8 +43,11 @@ impl Running {
 
     pub(super) fn poll_signer(&mut self, host: &mut Host, now: Now) {
         let limit = self.poll_signed_chain(host, now);
-        if self.consensus.is_none() {
+        let Some(consensus) = &mut self.consensus else {
             return;
+        };
+        if let Some((sealed, signed)) = self.signer.find_newest_periods() {
+            consensus.set_periods(now, sealed, signed);
         }
         if let Some(keys) = host.ceremony.get_keys() {
             self.signer.set_keys(now, keys);

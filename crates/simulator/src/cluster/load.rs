@@ -249,13 +249,15 @@ impl LoadRun<'_> {
         }
     }
 
-    /// The machine of rank `r` from the end freezes `2 / r` as often as the two worst ones.
+    /// The machine of rank `r` from the end freezes `s / r` as often as the `s` starved ones.
     fn schedule_freezes(&mut self) {
         let (cluster, test) = (&mut self.cluster, self.test);
         let machine_count = cluster.machines.len();
-        for rank in 1..=usize::from(test.hardware.has_freezes) * machine_count / 8 {
+        let starved_count = test.hardware.starved_machine_count;
+        for rank in 1..=(starved_count * machine_count / 16).min(machine_count) {
             for (duration_ms, percent) in FREEZES {
-                let count = test.load_ms * percent * 2 / (100 * duration_ms * rank.max(2) as u64);
+                let count = test.load_ms * percent * starved_count as u64
+                    / (100 * duration_ms * rank.max(starved_count) as u64);
                 for _ in 0..count {
                     let at_ms = self.start_ms + cluster.rng.random_range(0..test.load_ms);
                     let (queue, index) = (&mut cluster.queue, machine_count - rank);
