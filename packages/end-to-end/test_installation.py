@@ -64,12 +64,13 @@ def test_run_demo_from_unpacked_package(tmp_path: Path) -> None:
         )
     assert not re.search(r"invoke|systemctl.*start", (control / "postinst").read_text())
 
-    unit = next(root.rglob("vidalia.service")).read_text()
-    assert "ExecStart=/usr/bin/vidalia node" in unit
-    (tmp_path / "vidalia.service").write_text(unit.replace("/usr/bin/vidalia", str(binary)))
-    command = ["systemd-analyze", "verify", "--man=no", str(tmp_path / "vidalia.service")]
-    result = subprocess.run(command, capture_output=True, text=True, check=True)
-    assert "vidalia" not in result.stdout + result.stderr
+    for name in ("vidalia.service", "vidalia-gateway.service"):
+        unit = next(root.rglob(name)).read_text()
+        assert "ExecStart=/usr/bin/vidalia " in unit
+        (tmp_path / name).write_text(unit.replace("/usr/bin/vidalia", str(binary)))
+        command = ["systemd-analyze", "verify", "--man=no", str(tmp_path / name)]
+        result = subprocess.run(command, capture_output=True, text=True, check=True)
+        assert "vidalia" not in result.stdout + result.stderr
 
 
 def test_wait_for_clock_once_a_boot(tmp_path: Path) -> None:
