@@ -380,6 +380,54 @@ fn make_few_refused_calls_at_one_and_a_half_times_the_capacity() {
     assert!(report.calls.len() <= 50_000, "{}", report.calls.len());
 }
 
+/// From 5 s on, a third of the operators forge each answer at once. The others then serve half of the
+/// offered rate for 4 s, and refuse a backlog above 1 s.
+#[test]
+fn make_few_calls_to_failing_operators_while_the_others_refuse() {
+    let backlogs_ms = RefCell::new([0u64; 100]);
+    let report = run_writes(20_000, &|operator, now_ms, _| {
+        let backlog_ms = &mut backlogs_ms.borrow_mut()[operator];
+        if operator < 33 && now_ms >= 5_000 {
+            return answer_after(operator, ROUND_TRIP_MS, CallResult::Failed);
+        }
+        if *backlog_ms > now_ms + 1_000 {
+            return answer_after(operator, ROUND_TRIP_MS, CallResult::RetryAfter(1_000));
+        }
+        let service_ms = if (5_000..9_000).contains(&now_ms) {
+            134
+        } else {
+            45
+        };
+        *backlog_ms = now_ms.max(*backlog_ms) + service_ms;
+        answer_after(operator, *backlog_ms - now_ms + 1_000, CallResult::Accepted)
+    });
+    let failed_count = report
+        .trace
+        .iter()
+        .filter(|event| event[3][1] == "failed")
+        .count();
+    let [p99_ms, max_ms] = [19_800, 19_999].map(|index| report.durations_ms[index]);
+    assert!(
+        failed_count <= 1_500 && max_ms <= 6_000,
+        "{failed_count} failed calls; p99 {p99_ms} ms, maximum {max_ms} ms"
+    );
+}
+
+#[test]
+fn copy_few_writes_while_all_take_seconds() {
+    for median_ms in [3_000, 4_500] {
+        let report = run_writes(30_000, &|operator, now_ms, _| {
+            // Lanes differ by up to 40% from the median, and commit in bursts.
+            let permille = 600 + (operator as u64 * 7_919 + now_ms / 1_500 * 104_729) % 800;
+            let latency_ms = if now_ms < 5_000 { 1_000 } else { median_ms } * permille / 1_000;
+            let end_ms = (now_ms + latency_ms).next_multiple_of(600 + operator as u64 * 37 % 500);
+            answer_after(operator, end_ms - now_ms, CallResult::Accepted)
+        });
+        let copy_count = report.calls.len() - 30_000;
+        assert!(copy_count <= 2_400, "{median_ms} ms: {copy_count} copies");
+    }
+}
+
 #[test]
 fn send_oldest_write_before_later_ones_after_many_refusals() {
     let mut pool = Pool::new(4, 64, 1);
@@ -861,6 +909,15 @@ fn record_slow_scenario(slow_traffic: Traffic, delay_ms: u64) -> Value {
     )
 }
 
+/// Answers take ever longer, and operator 0 fails.
+fn record_saturated_scenario() -> Value {
+    let plans = build_steady_plans(&[Traffic::Write], 300, 40, 2);
+    record_scenario(2, 400, &plans, 0, &|operator, now_ms, _| match operator {
+        0 => answer_after(0, 90, CallResult::Failed),
+        _ => answer_after(1, 1_400 + now_ms / 3, CallResult::Accepted),
+    })
+}
+
 #[test]
 fn match_shared_vectors() {
     let vectors = json!([
@@ -873,6 +930,7 @@ fn match_shared_vectors() {
         record_scenario(10, 40, &build_regional_plans(), 0, &answer_by_region),
         record_scenario(10, 40, &[build_nonce_plan()], 0, &answer_by_region),
         record_slow_scenario(Traffic::Write, 300),
+        record_saturated_scenario(),
         record_slow_scenario(Traffic::Block, 150),
         record_slow_scenario(Traffic::Nonce, 2_000)
     ]);

@@ -480,7 +480,10 @@ impl Attempts {
                 return;
             }
             CallResult::Pending => {}
-            CallResult::Failed => pool.record_failure(now_ms, operator),
+            CallResult::Failed => {
+                admission.record_failed_call(now_ms);
+                pool.record_failure(now_ms, operator);
+            }
             CallResult::RetryAfter(delay_ms) => {
                 admission.record_refusal(now_ms + delay_ms.min(MAX_RETRY_AFTER_MS));
             }

@@ -25,11 +25,16 @@ const SLOW_DURATION_MS: u64 = 2_000;
 /// may follow a TLS handshake or the signing of a period.
 const MIN_TIMEOUTS_MS: [u64; 2] = [200, 500];
 const INITIAL_TIMEOUTS_MS: [u64; 2] = [500, 800];
-const MAX_TIMEOUT_MS: u64 = 3_000;
+/// A timeout exceeds the median by this, but by 50 to 100%. A fixed limit would make the usual calls
+/// of a saturated registry late, and their copies would keep it saturated.
+const MARGIN_MS: u64 = 1_500;
 /// A longer latency is that of an outage, and says nothing about the calls that follow it.
-const MAX_SAMPLE_MS: u64 = 2 * MAX_TIMEOUT_MS;
+const MAX_SAMPLE_MS: u64 = 6_000;
 /// Open calls that an operator still gets after a refusal.
 const MIN_WINDOW: usize = 4;
+/// The pause after failed calls in a row is this, doubled for each of them, up to 1,024 ms.
+const FAILURE_PAUSE_MS: u64 = 8;
+const MAX_FAILED_COUNT: u32 = 7;
 /// An operator that refused a write within this time may still have a backlog.
 const BACKLOG_MS: u64 = 10_000;
 /// Time after its end for which a hedge still counts against the budget.
@@ -85,6 +90,8 @@ pub(super) struct Admission {
     /// operator when `retry_at_ms` passes.
     window: Option<usize>,
     retry_at_ms: u64,
+    /// Failed calls since the last answer.
+    failed_count: u32,
 }
 
 impl Admission {
@@ -101,7 +108,17 @@ impl Admission {
         (self.retry_at_ms, self.window) = (retry_at_ms, Some(self.open_count.max(MIN_WINDOW)));
     }
 
+    /// Repeated failures count as refusals. An operator that fails at once would otherwise get all calls
+    /// that the others have refused.
+    pub fn record_failed_call(&mut self, now_ms: u64) {
+        self.failed_count = MAX_FAILED_COUNT.min(self.failed_count + 1);
+        if self.failed_count > 1 {
+            self.record_refusal(now_ms + (FAILURE_PAUSE_MS << self.failed_count));
+        }
+    }
+
     pub fn record_answer(&mut self) {
+        self.failed_count = 0;
         self.window = self.window.map(|window| window.saturating_add(1));
     }
 }
@@ -337,11 +354,11 @@ impl Pool {
         Some(*latencies_ms.select_nth_unstable(last / 2).1)
     }
 
-    /// Returns twice the median operator's latency, within bounds.
+    /// Returns the median operator's latency with a margin.
     pub(super) fn get_timeout_ms(&self, stage: (Traffic, Phase)) -> u64 {
         let phase = stage.1 as usize;
         (self.find_median_ms(stage)).map_or(INITIAL_TIMEOUTS_MS[phase], |median_ms| {
-            (2 * median_ms).clamp(MIN_TIMEOUTS_MS[phase], MAX_TIMEOUT_MS)
+            MIN_TIMEOUTS_MS[phase].max(median_ms + MARGIN_MS.clamp(median_ms / 2, median_ms))
         })
     }
 

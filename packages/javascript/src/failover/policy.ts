@@ -139,7 +139,10 @@ export class Attempts {
       }
       return;
     }
-    if (result === "failed") call.operator.recordFailure(nowMs);
+    if (result === "failed") {
+      admission.recordFailedCall(nowMs);
+      call.operator.recordFailure(nowMs);
+    }
     if (typeof result === "number") {
       admission.recordRefusal(nowMs + Math.min(result, MAX_RETRY_AFTER_MS));
     }

@@ -13,9 +13,11 @@ const MIN_SLOW_MARGIN_MS = 40;
 const SLOW_DURATION_MS = 2_000;
 const MIN_TIMEOUTS_MS = { head: 200, answer: 500 };
 const INITIAL_TIMEOUTS_MS = { head: 500, answer: 800 };
-const MAX_TIMEOUT_MS = 3_000;
+const MARGIN_MS = 1_500;
+const FAILURE_PAUSE_MS = 8;
+const MAX_FAILED_COUNT = 7;
 /** A longer latency is that of an outage, and says nothing about the calls that follow it. */
-const MAX_SAMPLE_MS = 2 * MAX_TIMEOUT_MS;
+const MAX_SAMPLE_MS = 6_000;
 
 export type Traffic = "checkpoint" | "proof" | "read" | "write" | "block" | "nonce";
 export type Phase = "head" | "answer";
@@ -40,6 +42,7 @@ class Admission {
   openCount = 0;
   #window = Infinity;
   #retryAtMs = 0;
+  #failedCount = 0;
 
   isOpen(nowMs: number): boolean {
     return this.#retryAtMs <= nowMs && this.countFreeCalls() > 0;
@@ -57,7 +60,14 @@ class Admission {
     [this.#retryAtMs, this.#window] = [retryAtMs, Math.max(this.openCount, MIN_WINDOW)];
   }
 
+  /** Repeated failures count as refusals. */
+  recordFailedCall(nowMs: number): void {
+    this.#failedCount = Math.min(MAX_FAILED_COUNT, this.#failedCount + 1);
+    if (this.#failedCount > 1) this.recordRefusal(nowMs + (FAILURE_PAUSE_MS << this.#failedCount));
+  }
+
   recordAnswer(): void {
+    this.#failedCount = 0;
     this.#window++;
   }
 }
@@ -263,7 +273,8 @@ export class Pool {
   getTimeoutMs(traffic: Traffic, phase: Phase): number {
     const medianMs = this.#findMedianMs(traffic, phase);
     if (medianMs === undefined) return INITIAL_TIMEOUTS_MS[phase];
-    return Math.min(Math.max(2 * medianMs, MIN_TIMEOUTS_MS[phase]), MAX_TIMEOUT_MS);
+    const marginMs = Math.min(Math.max(MARGIN_MS, Math.floor(medianMs / 2)), medianMs);
+    return Math.max(medianMs + marginMs, MIN_TIMEOUTS_MS[phase]);
   }
 
   isOvertaken(traffic: Traffic, phase: Phase, sinceMs: number, rank: number): boolean {

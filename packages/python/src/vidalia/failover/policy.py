@@ -133,6 +133,7 @@ class Attempts:
                 self._record_lost_calls(now_ms)
             return
         if result == "failed":
+            admission.record_failed_call(now_ms)
             call.operator.record_failure(now_ms)
         if isinstance(result, int):
             admission.record_refusal(now_ms + min(result, _MAX_RETRY_AFTER_MS))

@@ -28,9 +28,11 @@ _MIN_SLOW_MARGIN_MS = 40
 _SLOW_DURATION_MS = 2_000
 _MIN_TIMEOUTS_MS = {"head": 200, "answer": 500}
 _INITIAL_TIMEOUTS_MS = {"head": 500, "answer": 800}
-_MAX_TIMEOUT_MS = 3_000
+_MARGIN_MS = 1_500
+_FAILURE_PAUSE_MS = 8
+_MAX_FAILED_COUNT = 7
 # A longer latency is that of an outage, and says nothing about the calls that follow it.
-_MAX_SAMPLE_MS = 2 * _MAX_TIMEOUT_MS
+_MAX_SAMPLE_MS = 6_000
 
 
 class Estimate(NamedTuple):
@@ -44,6 +46,7 @@ class Admission:
 
     def __init__(self) -> None:
         self.open_count, self._window, self._retry_at_ms = 0, math.inf, 0
+        self._failed_count = 0
 
     def is_open(self, now_ms: int) -> bool:
         return self._retry_at_ms <= now_ms and self.count_free_calls() > 0
@@ -57,7 +60,14 @@ class Admission:
     def record_refusal(self, retry_at_ms: int) -> None:
         self._retry_at_ms, self._window = retry_at_ms, max(self.open_count, _MIN_WINDOW)
 
+    def record_failed_call(self, now_ms: int) -> None:
+        """Repeated failures count as refusals."""
+        self._failed_count = min(_MAX_FAILED_COUNT, self._failed_count + 1)
+        if self._failed_count > 1:
+            self.record_refusal(now_ms + (_FAILURE_PAUSE_MS << self._failed_count))
+
     def record_answer(self) -> None:
+        self._failed_count = 0
         self._window += 1
 
 
@@ -218,7 +228,8 @@ class Pool:
         if not (estimates := self._estimates[traffic, phase].values()):
             return _INITIAL_TIMEOUTS_MS[phase]
         median_ms = median_low(estimate.latency_ms for estimate in estimates)
-        return min(max(2 * median_ms, _MIN_TIMEOUTS_MS[phase]), _MAX_TIMEOUT_MS)
+        margin_ms = min(max(_MARGIN_MS, median_ms // 2), median_ms)
+        return max(median_ms + margin_ms, _MIN_TIMEOUTS_MS[phase])
 
     def find_slow_latency_ms(self, traffic: Traffic) -> int | None:
         """Returns the duration after which a call is slow."""
