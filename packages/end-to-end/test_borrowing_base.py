@@ -150,7 +150,9 @@ def check_page(devnet: Devnet, page_file: Path) -> None:
         run_command(script, "--registry", devnet.registry_file, "--output", page_file)
         shown = verify_in_browser(page_file, subject="portfolio", owner=BANK)
         collateral = shown["Collateral pledged to this account"]
-        assert collateral == "2 (30000 kg of wheat, 10000 kg of corn)"
+        assert collateral == (
+            "2: corn about 393.68 bu (10,000 kg); wheat about 1,102.31 bu (30,000 kg)"
+        )
 
 
 def audit_report(

@@ -17,9 +17,10 @@ import {
   parseJson,
 } from "vidalia-client";
 
+import { fetchCurrentStanding } from "./current-standing.js";
 import type { ProvedSite } from "./descriptions.js";
 import { getCurrentAgeMs, recordLivePeriod, startStopwatch, updateTimeFloor } from "./time.js";
-import { type Question, describeUnverifiedAge } from "./verdict.js";
+import { type Question, describeUncoveredTime, describeUnverifiedAge } from "./verdict.js";
 import {
   type View,
   buildBlockView,
@@ -32,6 +33,8 @@ import {
 
 /** Longest wait for a warehouse or for the parts of a split, so that a file verifies offline. */
 const DETAIL_TIMEOUT_MS = 4_000;
+
+export const REGISTRY_KIND = "a registry file";
 
 export type Query = Question &
   (
@@ -56,6 +59,8 @@ interface Outline {
   readonly leaf?: { readonly warehouse?: unknown };
   readonly block?: { readonly record?: { readonly height?: number } };
   readonly root?: unknown;
+  readonly group_public_key?: unknown;
+  readonly deal?: unknown;
   readonly anchor?: unknown;
   readonly request?: { readonly result?: { readonly request_id?: string } };
 }
@@ -111,6 +116,8 @@ function findUnsupportedKind(outline: Outline): string | undefined {
   const [entry] = listEntries(outline);
   if (entry?.leaf?.warehouse !== undefined)
     return Array.isArray(outline) ? "a list of site proofs" : "a site proof";
+  if (entry?.group_public_key) return REGISTRY_KIND;
+  if (entry?.deal) return "a deal";
   if (entry?.leaf) return "an account proof";
   if (entry?.block && !entry.pages) return "an acknowledgment";
   return entry?.root ? "a checkpoint" : undefined;
@@ -245,8 +252,10 @@ async function checkReceipt(client: Client, query: ReceiptQuery, file?: ProofFil
       : undefined,
   ]);
   if (title) return buildTitleView(title, site, query);
+  // Operators keep a period for only a minute, so this cannot wait until the user saves it.
+  const batchRead = client.fetchBatchProof([receipt], provedPeriod).catch(() => undefined);
   const fetchDownload = async () => {
-    const batch = await waitForDetail(client.fetchBatchProof([receipt], provedPeriod));
+    const batch = await waitForDetail(batchRead);
     return batch && buildReceiptDownload(batch, BigInt(receipt));
   };
   return { ...buildReceiptView(proof, { ...proof, ...site }, query), fetchDownload };
@@ -272,7 +281,7 @@ async function checkSubject(client: Client, query: Query, file?: ProofFile): Pro
   return buildPortfolioView(proof, query);
 }
 
-export async function checkProof(client: Client, query: Query, file?: ProofFile): Promise<View> {
+async function checkQuery(client: Client, query: Query, file?: ProofFile): Promise<View> {
   if (query.subject === "receipt" && file && isBlockFile(file))
     return checkBlockFile(client, query, file);
   if (query.subject === "receipt" && !file && isBlockQuery(query))
@@ -286,4 +295,25 @@ export async function checkProof(client: Client, query: Query, file?: ProofFile)
     ...view,
     describeVerdict: (ageMs) => describeUnverifiedAge(view.describeVerdict(ageMs)),
   };
+}
+
+export async function checkProof(client: Client, query: Query, file?: ProofFile): Promise<View> {
+  try {
+    const view = await checkQuery(client, query, file);
+    return file ? { ...view, laterView: fetchCurrentStanding(client, view) } : view;
+  } catch (error) {
+    const { atMs } = query;
+    if (!(error instanceof VerifyError) || error.code !== "time_not_covered" || atMs === undefined)
+      throw error;
+    // A proof that fails without the time too is not called authentic.
+    const view = await checkQuery(client, { ...query, atMs: undefined }, file);
+    // The facts are of another time than the user asked for.
+    const verdict = describeUncoveredTime(atMs, view.title);
+    return {
+      facts: [],
+      table: view.table,
+      download: view.download,
+      describeVerdict: () => verdict,
+    };
+  }
 }

@@ -24,6 +24,9 @@ export interface Verdict {
   readonly detail?: string;
 }
 
+/** An entry of the form that the user must correct. */
+export class FormError extends Error {}
+
 export type Row = readonly [label: string, value: string];
 
 /** `site` is absent if no proof of it arrived. */
@@ -35,44 +38,39 @@ export type ProvedReceipt = Omit<Holding, "site"> &
 
 export type ProvedSite = Pick<ProvedReceipt, "site" | "sitePeriod">;
 
+/** Stands for the ledger as the holder of a receipt, which only an order makes it. */
+export const REGISTRAR_NAME = "The registrar (order)";
 const ALTERED_PROOF =
   "The proof does not match what the registry signed. It was altered or forged.";
+const MISSING_ADVICE =
+  "Check the id with whoever gave it to you, and that it is of this registry. A warehouse’s own receipt number has another field.";
 const FAILURE_MESSAGES: Partial<Record<VerifyErrorCode, string>> = {
   malformed: "This is not a well-formed proof file.",
   format_version: "The proof has a format version that this page does not know.",
   invalid_signature: "The proof was not signed by this registry.",
   wrong_receipt: "The proof is for another receipt.",
-  unknown_receipt: "The registry had no receipt with this id at the time of the proof.",
+  unknown_receipt: `The registry had no receipt with this id at the time of the proof. ${MISSING_ADVICE}`,
   wrong_holder: "The receipt has another holder.",
   retired_receipt: "The receipt was cancelled or split, and is no claim to grain.",
   wrong_request: "The proof is for another request, or was altered.",
   wrong_account: "The proof is not the portfolio of this account.",
   incomplete: "The proof is incomplete: an entry is missing, repeated or out of order.",
-  time_not_covered:
-    "The proof does not show the receipt at that time. That takes a title proof from a later time, of a receipt that existed then.",
   wrong_period: "The proof is for another period.",
   future_checkpoint: "The proof is dated in the future. Check this device’s clock.",
 };
 const REFUSAL_MESSAGES: Partial<Record<string, string>> = {
-  not_found: "The operators say that this does not exist. That is not proved.",
+  not_found: `The operators say that this does not exist. That is not proved. ${MISSING_ADVICE}`,
   disabled: "The registry does not offer this kind of proof.",
   period_expired: "The operators no longer keep that period or history. Use a saved proof file.",
 };
 
 export function describeFailure(error: unknown): Verdict {
   const detail = error instanceof Error ? error.message : String(error);
+  if (error instanceof FormError)
+    return { tone: "warning", title: "Check the form", message: detail };
   if (error instanceof VerifyError) {
     const message = FAILURE_MESSAGES[error.code] ?? ALTERED_PROOF;
-    const formatUnixTime = (text: string) => formatExactTime(parseInt(text));
-    return {
-      tone: "invalid",
-      title: "✗ Not verified",
-      message,
-      detail:
-        error.code === "time_not_covered"
-          ? detail.replace("Unix times", "times").replace(/-?\d+ ms/g, formatUnixTime)
-          : detail,
-    };
+    return { tone: "invalid", title: "✗ Not verified", message, detail };
   }
   const message =
     error instanceof UnavailableError
@@ -80,7 +78,7 @@ export function describeFailure(error: unknown): Verdict {
       : error instanceof RefusedError
         ? REFUSAL_MESSAGES[error.code]
         : undefined;
-  return { tone: "invalid", title: "✗ No proof", message: message ?? "", detail };
+  return { tone: "invalid", title: "✗ No proof", message: message ?? detail };
 }
 
 export function getPeriodEnd(period: bigint): Date {
@@ -147,21 +145,29 @@ export function formatStanding({ site, sitePeriod }: ProvedReceipt): string {
   return `${site?.limits.is_active ? "in good standing" : "suspended"}${date}`;
 }
 
-export function listFacts(record: ProvedReceipt): Row[] {
+/** `standingTime` dates the standing in a saved proof. */
+export function listFacts(record: ProvedReceipt, standingTime?: Date): Row[] {
   const { receipt, terms, site } = record;
+  const isHeld = receipt.holder === LEDGER_ACCOUNT;
   const fields = new Map(listTerms(terms));
   const [quantity, unit] = [fields.get("quantity"), fields.get("unit")];
   return [
     [
       "Warehouse",
       site
-        ? `${site.name} (site ${receipt.site}), ${formatStanding(record)}`
+        ? `${site.name} (site ${receipt.site}), ${formatStanding(record)}${standingTime ? ` as of ${formatTime(standingTime)}` : ""}`
         : `Site ${receipt.site}; name and standing not verified`,
     ],
     ["Receipt number", getReceiptNumber(terms) ?? "None"],
     ["Registry id", String(receipt.id)],
-    [receipt.status === "active" ? "Holder" : "Last holder", formatAccountId(receipt.holder)],
-    ["Pledgee", receipt.pledgee === null ? "None" : formatParty(receipt.pledgee)],
+    [
+      receipt.status === "active" ? "Holder" : "Last holder",
+      isHeld ? REGISTRAR_NAME : formatAccountId(receipt.holder),
+    ],
+    [
+      "Pledgee",
+      receipt.pledgee === null ? "None" : isHeld ? REGISTRAR_NAME : formatParty(receipt.pledgee),
+    ],
     ["Grain", getCommodityName(receipt.commodity)],
     ["Quantity", formatIssuedQuantity(receipt, terms)],
     ["Quantity at issue", quantity && unit ? `${quantity} ${unit}` : "Not stated"],

@@ -8,11 +8,13 @@ const PROBE_TIMEOUT_MS = 2_000;
 /** A faster clock noticeably delays a live read. A slow one does not. */
 const MAX_CLOCK_LEAD_MS = 3_000;
 /** A registry that signs on time always has a younger checkpoint. */
-const MAX_SIGNING_PAUSE_MS = 6_000;
+const MAX_SIGNING_PAUSE_MS = 4_000;
 
 interface Probe {
   /** The device's time minus the operator's. */
   readonly leadMs: number;
+  /** The device's time when the checkpoint arrived. A silent operator must not age it. */
+  readonly receivedAtMs: number;
   readonly checkpoint?: { readonly period: bigint };
 }
 
@@ -22,7 +24,8 @@ async function probeOperator(apiUrl: string): Promise<Probe[]> {
   try {
     const { unix_ms } = (await fetchJson(`${apiUrl}/v1/status`, signal)) as { unix_ms?: unknown };
     const leadMs = typeof unix_ms === "bigint" ? Date.now() - Number(unix_ms) : 0;
-    return [{ leadMs, checkpoint: (await latest) as Probe["checkpoint"] }];
+    const checkpoint = (await latest) as Probe["checkpoint"];
+    return [{ leadMs, checkpoint, receivedAtMs: Date.now() }];
   } catch {
     return [];
   }
@@ -89,12 +92,13 @@ export async function diagnoseOutage(
       "Set the date and time correctly, and check again.",
     );
   }
-  if (period === undefined || getAgeMs(period, Date.now() - leadMs) > MAX_SIGNING_PAUSE_MS) {
+  const receivedAtMs = Math.min(...probes.map((probe) => probe.receivedAtMs));
+  if (period === undefined || getAgeMs(period, receivedAtMs - leadMs) > MAX_SIGNING_PAUSE_MS) {
     const lastSignature =
       period === undefined ? "" : `Its last checkpoint is of ${formatTime(getPeriodEnd(period))}. `;
     return report(
       "The registry is not signing",
-      `${lastSignature}Your connection works. Check again later, and do not rely on an older proof.`,
+      `${lastSignature}Your connection works. This page keeps trying. Do not rely on an older proof.`,
     );
   }
   if (!usesNonce && 3 * probes.length < operators.length) {

@@ -1,51 +1,42 @@
 /** The form: it verifies a selected proof file, or else fetches a proof. */
 
-import {
-  type Client,
-  MAX_LARGE_DOCUMENT_BYTES,
-  UnavailableError,
-  parseAccountId,
-} from "vidalia-client";
+import { type Client, MAX_LARGE_DOCUMENT_BYTES, UnavailableError } from "vidalia-client";
 
-import { type ProofFile, type Query, checkProof, isBlockQuery, parseProofFile } from "./checks.js";
-import { describeFailure } from "./descriptions.js";
+import {
+  type ProofFile,
+  type Query,
+  REGISTRY_KIND,
+  checkProof,
+  isBlockQuery,
+  parseProofFile,
+} from "./checks.js";
+import { FormError, type Verdict, describeFailure } from "./descriptions.js";
 import { diagnoseOutage } from "./diagnosis.js";
 import { getElement, getInput, readFile, setText, watchFileInput } from "./dom.js";
+import { findNumberedReceipt } from "./number-search.js";
 import { hideResult, showVerdict, showView } from "./result.js";
 import { getCurrentTimeMs } from "./time.js";
+import { parseInteger, parseRegistryId, parseTypedAccount } from "./typed-ids.js";
+import type { View } from "./views.js";
 
 /** A live read of a receipt ends sooner, unless something is wrong. */
 const DIAGNOSIS_DELAY_MS = 4_500;
-
-function parseInteger(text: string): bigint {
-  if (!/^(\d{1,19}|\d{1,3}(,\d{3}){1,5})$/.test(text))
-    throw new RangeError("expected a whole number");
-  return BigInt(text.replaceAll(",", ""));
-}
-
-function parseRegistryId(input: string): bigint {
-  const text = input.replace(/^#\s*/, "");
-  if (/^0.|[^\d,]/.test(text)) {
-    throw new RangeError(
-      "this looks like the warehouse’s receipt number, which has its own field; a registry id has only digits, without leading zeros, and the holder can tell you it",
-    );
-  }
-  return parseInteger(text);
-}
+/** The delay before a read that has failed in an outage is repeated. */
+const RETRY_DELAY_MS = 1_000;
 
 function readField<T>(id: string, parseText: (text: string) => T): T | undefined {
   const text = getInput(id).value.trim();
   try {
     return text === "" ? undefined : parseText(text);
   } catch (cause) {
-    throw new Error(`Correct “${text}”: ${(cause as Error).message}.`, { cause });
+    throw new FormError(`Correct “${text}”: ${(cause as Error).message}.`, { cause });
   }
 }
 
 /** The subject never comes from the file, which could be the valid proof of another one. */
 function readRequiredField<T>(id: string, parseText: (text: string) => T, description: string): T {
   const value = readField(id, parseText);
-  if (value === undefined) throw new Error(`Enter the ${description} that you expect.`);
+  if (value === undefined) throw new FormError(`Enter the ${description} that you expect.`);
   return value;
 }
 
@@ -62,11 +53,16 @@ function parseTimeMs(text: string): number {
 
 function readTimeMs(): number | undefined {
   if (getInput("time").validity.badInput)
-    throw new Error("Complete the date and time, or clear them.");
+    throw new FormError("Complete the date and time, or clear them.");
   return readField("time", parseTimeMs);
 }
 
-function readForm(): Query {
+function delay(durationMs: number): Promise<void> {
+  return new Promise((resolve) => setTimeout(resolve, durationMs));
+}
+
+/** `foundId` stands in for an empty registry id. */
+function readForm(foundId?: bigint): Query {
   const subject = getInput("subject").value;
   if (subject === "request")
     return {
@@ -80,15 +76,16 @@ function readForm(): Query {
       subject,
       period,
       isPast,
-      owner: readRequiredField("owner", parseAccountId, "account"),
+      owner: readRequiredField("owner", parseTypedAccount, "account"),
     };
-  const receipt = readRequiredField("receipt", parseRegistryId, "registry id of the receipt");
-  const [holder, atMs] = [readField("holder", parseAccountId), readTimeMs()];
+  const receipt =
+    foundId ?? readRequiredField("receipt", parseRegistryId, "registry id of the receipt");
+  const [holder, atMs] = [readField("holder", parseTypedAccount), readTimeMs()];
   return {
     subject: "receipt",
     expectation: { receipt, period, ...(holder !== undefined && { holder }) },
     needsHistory: getInput("history").checked || atMs !== undefined,
-    account: readField("pledgee", parseAccountId),
+    account: readField("pledgee", parseTypedAccount),
     receiptNumber: readField("receipt-number", String),
     hasHolder: holder !== undefined,
     isPast,
@@ -131,6 +128,34 @@ function watchDrops(handleFile: (file: File) => Promise<void>): void {
   });
 }
 
+function rememberAccounts(groupKey: string): void {
+  const storageKeys = {
+    pledgee: `vidalia-account-${groupKey}`,
+    owner: `vidalia-owner-${groupKey}`,
+  };
+  try {
+    for (const [id, key] of Object.entries(storageKeys)) {
+      const input = getInput(id);
+      input.value = localStorage.getItem(key) ?? localStorage.getItem(storageKeys.pledgee) ?? "";
+      input.addEventListener("input", () => localStorage.setItem(key, input.value));
+    }
+  } catch {
+    // The browser blocks storage, so the accounts are not remembered.
+  }
+}
+
+function describeUnsupportedFile(kind: string): Verdict {
+  const advice =
+    kind === REGISTRY_KIND
+      ? "This page already has a registry. To use another, press “Forget this registry” at the top, or use a page that was built for it."
+      : "This page checks proofs of receipts, titles, portfolios and requests; use the wallet, the command line or a client library for other files.";
+  return {
+    tone: "neutral",
+    title: `This file looks like ${kind}`,
+    message: `Nothing is verified. ${advice}`,
+  };
+}
+
 export class VerificationForm {
   #file: ProofFile | undefined;
   /** Changes with each input, so that a late answer is not shown beside other inputs. */
@@ -145,14 +170,7 @@ export class VerificationForm {
       this.#setFile(file.name, content);
       await this.#runCheck();
     };
-    const accountKey = `vidalia-account-${this.client.registry.group_public_key}`;
-    const account = getInput("pledgee");
-    try {
-      account.value = localStorage.getItem(accountKey) ?? "";
-      account.addEventListener("input", () => localStorage.setItem(accountKey, account.value));
-    } catch {
-      // The browser blocks storage, so the account is not remembered.
-    }
+    rememberAccounts(this.client.registry.group_public_key);
     getElement("check-now").addEventListener("click", () => {
       getInput("period").value = "";
       this.#setFile("", undefined);
@@ -187,49 +205,63 @@ export class VerificationForm {
     getElement("remove-file").hidden = !content;
   }
 
+  /** Returns the id of the warehouse's number, if the user has entered only that. */
+  async #searchNumber(): Promise<bigint | undefined> {
+    const [hasId, number] = [readField("receipt", Boolean), readField("receipt-number", String)];
+    if (this.#file || getInput("subject").value !== "receipt" || hasId || !number) return undefined;
+    return findNumberedReceipt(this.client, number, readField("site", parseInteger));
+  }
+
   async #runCheck(): Promise<void> {
-    const revision = this.#discardResult();
-    const unsupportedKind = this.#file?.unsupportedKind;
-    if (unsupportedKind) {
-      showVerdict({
-        tone: "neutral",
-        title: `This file looks like ${unsupportedKind}`,
-        message:
-          "Nothing is verified. This page checks proofs of receipts, titles, portfolios and requests; use the command line or a client library for other files.",
-      });
+    const [revision, file] = [this.#discardResult(), this.#file];
+    if (file?.unsupportedKind) {
+      showVerdict(describeUnsupportedFile(file.unsupportedKind));
       return;
     }
-    let query;
-    try {
-      query = readForm();
-    } catch (error) {
-      showVerdict({ tone: "warning", title: "Check the form", message: (error as Error).message });
-      return;
-    }
-    const usesNonce = isBlockQuery(query);
-    showVerdict({
-      tone: "pending",
-      title: "Verifying…",
-      message: this.#file ? "" : `Waiting for the next ${usesNonce ? "block" : "checkpoint"}.`,
-    });
-    let hasVerdict = false;
+    let [hasVerdict, usesNonce] = [false, true];
+    let outage: Verdict | undefined;
     const isPending = () => !hasVerdict && revision === this.#revision;
-    // The read goes on after a diagnosis, and its result replaces it.
-    const showDiagnosis = async () => {
-      const verdict = this.#file ? undefined : await diagnoseOutage(this.client, usesNonce);
-      if (verdict && isPending()) showVerdict(verdict);
-      return verdict;
+    const showProgress = () => {
+      const message = file ? "" : `Waiting for the next ${usesNonce ? "block" : "checkpoint"}.`;
+      if (isPending()) showVerdict(outage ?? { tone: "pending", title: "Verifying…", message });
     };
-    const timer = setTimeout(() => void showDiagnosis(), DIAGNOSIS_DELAY_MS);
-    try {
-      const view = await checkProof(this.client, query, this.#file);
-      if (isPending()) showView(view, this.client.registry.group_public_key);
-    } catch (error) {
-      const diagnosis = error instanceof UnavailableError && isPending() && (await showDiagnosis());
-      if (!diagnosis && isPending()) showVerdict(describeFailure(error));
-    } finally {
-      hasVerdict = true;
-      clearTimeout(timer);
+    const updateDiagnosis = async () => {
+      outage = file ? undefined : await diagnoseOutage(this.client, usesNonce);
+      showProgress();
+    };
+    const watchOutage = async () => {
+      while (isPending()) {
+        await delay(DIAGNOSIS_DELAY_MS);
+        if (isPending() && !document.hidden) await updateDiagnosis();
+      }
+    };
+    showProgress();
+    void watchOutage();
+    // The read goes on after a diagnosis, and is repeated while an outage explains its timeout.
+    while (isPending()) {
+      try {
+        const query = readForm(await this.#searchNumber());
+        usesNonce = isBlockQuery(query);
+        showProgress();
+        const view = await checkProof(this.client, query, file);
+        hasVerdict = true;
+        await this.#showViews(view, revision);
+      } catch (error) {
+        const hadOutage = outage !== undefined;
+        if (error instanceof UnavailableError && isPending()) await updateDiagnosis();
+        if (error instanceof UnavailableError && (hadOutage || outage)) await delay(RETRY_DELAY_MS);
+        else {
+          if (isPending()) showVerdict(describeFailure(error));
+          hasVerdict = true;
+        }
+      }
     }
+  }
+
+  async #showViews(first: View, revision: number): Promise<void> {
+    const groupKey = this.client.registry.group_public_key;
+    if (revision === this.#revision) showView(first, groupKey);
+    const later = await first.laterView;
+    if (later && revision === this.#revision) showView(later, groupKey);
   }
 }

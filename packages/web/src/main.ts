@@ -17,6 +17,7 @@ const STORAGE_KEY = "vidalia-registry-v1";
 function startPage(registry: JsonInput, name: string): Client {
   const client = new Client(registry);
   getElement("setup").hidden = true;
+  getElement("forget-registry").hidden = PINNED_REGISTRY !== null;
   document.querySelectorAll<HTMLElement>(".needs-registry").forEach((element) => {
     element.hidden = false;
   });
@@ -34,13 +35,14 @@ function reportSetupError(action: () => void): void {
   try {
     action();
   } catch (error) {
-    setText("setup-error", (error as Error).message);
+    const advice =
+      "This is not a valid registry file. Select the registry.json of your consortium.";
+    setText("setup-error", `${advice} (${(error as Error).message})`);
   }
 }
 
 function startSetup(): void {
   getElement("setup").hidden = false;
-  getElement("forget-registry").hidden = false;
   getElement("forget-registry").addEventListener("click", () => {
     localStorage.removeItem(STORAGE_KEY);
     location.reload();

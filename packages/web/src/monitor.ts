@@ -2,16 +2,19 @@
 
 import { type Checkpoint, type Client, PERIOD_MS, fetchJson } from "vidalia-client";
 
-import { formatTime, getPeriodEnd } from "./descriptions.js";
+import { formatAge, formatTime, getPeriodEnd } from "./descriptions.js";
 import { createElement, getElement, setText } from "./dom.js";
 import { getCurrentTimeMs, recordLivePeriod } from "./time.js";
 
 const SHOWN_CHECKPOINT_COUNT = 5;
+/** A registry that signs on time shows this page a new period sooner. */
+const MAX_PAUSE_MS = 5_000;
+const STATUS_INTERVAL_MS = 500;
 const HEALTH_TIMEOUT_MS = 5_000;
 const HEALTH_TONES = { signing: "valid", "not signing": "warning", "no answer": "invalid" };
 
 /** Runs `task` while the page is visible, with `intervalMs` between runs. */
-async function repeatTask(intervalMs: number, task: () => Promise<void>): Promise<never> {
+async function repeatTask(intervalMs: number, task: () => void | Promise<void>): Promise<never> {
   for (;;) {
     if (!document.hidden) await task();
     await new Promise((resolve) => setTimeout(resolve, intervalMs));
@@ -28,19 +31,37 @@ function createCheckpointRow({ period, root }: Checkpoint): HTMLElement {
   );
 }
 
-function watchCheckpoints(client: Client): void {
+function showCheckpointStatus(isCurrent: boolean, pauseMs: number): void {
+  getElement("checkpoint-tag").className = `tag ${isCurrent ? "proved" : "unproved"}`;
+  setText("checkpoint-tag", isCurrent ? "Verified here" : "Not current");
+  setText(
+    "checkpoint-status",
+    isCurrent
+      ? "Time, period and state root of the latest group signatures."
+      : `No new checkpoint for ${formatAge(pauseMs)}. The registry has stopped signing, or this device has no connection or a wrong clock.`,
+  );
+}
+
+/** Calls `handleTransition` when checkpoints stop or resume. */
+function watchCheckpoints(client: Client, handleTransition: () => void): void {
   let checkpoints: Checkpoint[] = [];
+  let [progressAtMs, wasCurrent] = [performance.now(), true];
   void repeatTask(PERIOD_MS * 0.75, async () => {
-    try {
-      const latest = await client.fetchCheckpoint();
-      recordLivePeriod(latest.period);
-      const earlier = checkpoints.filter(({ period }) => period < latest.period);
-      checkpoints = [latest, ...earlier].slice(0, SHOWN_CHECKPOINT_COUNT);
-      getElement("checkpoints").replaceChildren(...checkpoints.map(createCheckpointRow));
-      setText("checkpoint-status", "Time, period and state root of the latest group signatures.");
-    } catch (error) {
-      setText("checkpoint-status", `No current checkpoint: ${(error as Error).message}`);
-    }
+    // The status below reports a failure, and sooner.
+    const latest = await client.fetchCheckpoint().catch(() => undefined);
+    if (!latest) return;
+    recordLivePeriod(latest.period);
+    if (latest.period !== checkpoints[0]?.period) progressAtMs = performance.now();
+    const earlier = checkpoints.filter(({ period }) => period < latest.period);
+    checkpoints = [latest, ...earlier].slice(0, SHOWN_CHECKPOINT_COUNT);
+    getElement("checkpoints").replaceChildren(...checkpoints.map(createCheckpointRow));
+  });
+  void repeatTask(STATUS_INTERVAL_MS, () => {
+    const pauseMs = performance.now() - progressAtMs;
+    const isCurrent = pauseMs <= MAX_PAUSE_MS;
+    if (checkpoints.length > 0 || !isCurrent) showCheckpointStatus(isCurrent, pauseMs);
+    if (isCurrent !== wasCurrent) handleTransition();
+    wasCurrent = isCurrent;
   });
 }
 
@@ -72,6 +93,8 @@ async function showOperators(client: Client): Promise<void> {
 }
 
 export function startMonitor(client: Client): void {
-  watchCheckpoints(client);
+  watchCheckpoints(client, () => {
+    if (getElement("operators").hasChildNodes()) void showOperators(client);
+  });
   getElement("check-operators").addEventListener("click", () => void showOperators(client));
 }

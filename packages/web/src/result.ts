@@ -40,28 +40,37 @@ export function showVerdict(verdict: Verdict): void {
   revealResult(false);
 }
 
-function renderTable([header = [], ...rows]: string[][]): void {
+function renderTable([header = [], ...rows]: string[][], maxRowCount: number): void {
   const createCell = (tagName: string, text: string, index: number) => {
     const cell = createElement(tagName, text);
     // A narrow table lists the cells of each row under these labels.
     cell.dataset.label = header[index];
-    cell.classList.toggle("id", /^(ACC-)?[\d-]+$/.test(text) && header[index] !== "Number");
+    cell.classList.toggle("id", /^\S{1,18}$/.test(text) && /\d/.test(text));
     return cell;
   };
   const createRow = (tagName: string, cells: string[]) =>
     createElement("tr", ...cells.map((text, index) => createCell(tagName, text, index)));
-  const shown = rows.slice(0, MAX_TABLE_ROWS);
-  getElement("table").replaceChildren(
-    createRow("th", header),
-    ...shown.map((row) => createRow("td", row)),
-  );
+  const [shown, body] = [rows.slice(0, maxRowCount), createElement("tbody")];
+  for (const row of shown) body.append(createRow("td", row));
+  getElement("table").replaceChildren(createElement("thead", createRow("th", header)), body);
   getElement("table-area").hidden = rows.length === 0;
   setText(
     "table-note",
     shown.length < rows.length
-      ? `The first ${shown.length} of ${rows.length} rows. The proof file has all of them.`
+      ? `The first ${shown.length} of ${rows.length} rows. A printout and the proof file have all of them.`
       : "",
   );
+}
+
+/** Shows `table`. While it is printed, it has all its rows and the terms are open. */
+function showTable(table: string[][]): void {
+  const terms = getElement("terms-area") as HTMLDetailsElement;
+  renderTable(table, MAX_TABLE_ROWS);
+  window.onbeforeprint = () => {
+    terms.open = true;
+    renderTable(table, Infinity);
+  };
+  window.onafterprint = () => renderTable(table, MAX_TABLE_ROWS);
 }
 
 async function saveProof({ download, fetchDownload }: View): Promise<void> {
@@ -94,7 +103,7 @@ export function showView(view: View, groupKey: string): void {
       ["Group key", groupKey],
     ]),
   );
-  renderTable(view.table ?? []);
+  showTable(view.table ?? []);
   getElement("terms-area").hidden = !view.terms;
   getElement("terms").replaceChildren(...createRows(view.terms ?? []));
   setText("download-note", "");

@@ -5,6 +5,7 @@ import {
   LEDGER_ACCOUNT,
   MAX_CHECKPOINT_AGE_MS,
   type Receipt,
+  type Title,
   formatAccountId,
 } from "vidalia-client";
 
@@ -52,11 +53,14 @@ function describeIdentity(record: ProvedReceipt, changes: readonly Change[] | un
 }
 
 function describePledge(receipt: Receipt, account: number | undefined): string {
+  if (receipt.holder === LEDGER_ACCOUNT) return "On hold by order of the registrar";
   if (receipt.pledgee === null) {
     return receipt.holder === account ? "Held by you, and pledged to nobody" : "Pledged to nobody";
   }
   if (receipt.pledgee === account) return "Pledged to you";
   if (receipt.pledgee === LEDGER_ACCOUNT) return "Locked by its holder for a deal";
+  if (receipt.holder === account)
+    return `Held by you, pledged to ${formatAccountId(receipt.pledgee)}`;
   const pledge = `Pledged to ${formatAccountId(receipt.pledgee)}`;
   return account === undefined ? pledge : `${pledge}, not to you`;
 }
@@ -76,6 +80,10 @@ export function describePastProof(
   };
 }
 
+function describePastHolder(holder: number): string {
+  return holder === LEDGER_ACCOUNT ? "" : `Its holder was ${formatAccountId(holder)}. `;
+}
+
 /** Returns the sentences on the warehouse that follow the verdict on a past `record`. */
 function describePastStanding(record: ProvedReceipt): string {
   const { site, sitePeriod } = record;
@@ -84,6 +92,25 @@ function describePastStanding(record: ProvedReceipt): string {
     (site?.limits.is_active === false ? ` The warehouse was ${formatStanding(record)}.` : "") +
     (isProved ? "" : " The warehouse’s standing at that time is not proved.")
   );
+}
+
+/** Returns the advice on an active `receipt` over which somebody other than `account` has the say. */
+function describeForeignInterest(
+  { holder, pledgee }: Receipt,
+  account: number | undefined,
+): Pick<Verdict, "tone" | "message"> | undefined {
+  const warn = (message: string) => ({ tone: "warning" as const, message });
+  if (holder === LEDGER_ACCOUNT)
+    return warn("Nobody can sell, release or enforce it now, and it is no collateral.");
+  if (pledgee === LEDGER_ACCOUNT) return warn("It cannot be used until that deal ends.");
+  if (account === undefined)
+    return pledgee === null
+      ? undefined
+      : warn("Enter your account to check that the pledge is yours.");
+  if ((pledgee ?? holder) === account) return undefined;
+  if (holder !== account)
+    return warn("The proof is authentic, but the receipt is not your collateral.");
+  return { tone: "neutral", message: "You cannot sell it until the pledgee releases it." };
 }
 
 /** `changes` is the verified history of `record`, if the proof has it. */
@@ -95,7 +122,7 @@ export function describeProof(
   ageMs: number,
 ): Verdict {
   const { receipt, site } = record;
-  const { status, holder, pledgee } = receipt;
+  const { status, holder } = receipt;
   const { account, receiptNumber } = question;
   const number = getReceiptNumber(record.terms);
   const lacksHistory = question.needsHistory && !changes;
@@ -118,24 +145,23 @@ export function describeProof(
   }
   if (status !== "active") {
     return warn(
-      `This receipt was ${status}`,
+      `This receipt was ${holder === LEDGER_ACCOUNT ? "voided by the registrar" : status}`,
       "The proof is authentic, but the receipt is no longer a claim to grain.",
     );
   }
-  const pastVerdict = describePastProof(`${identity} ${pledge}`, time, question, ageMs);
+  const pastVerdict = describePastProof(
+    `${identity} ${describePastHolder(holder)}${pledge}`,
+    time,
+    question,
+    ageMs,
+  );
   if (pastVerdict)
     return { ...pastVerdict, message: pastVerdict.message + describePastStanding(record) };
   if (site?.limits.is_active === false) {
     return warn(`${pledge}, at a suspended warehouse`, "The proof is authentic.");
   }
-  if (account === undefined ? pledgee !== null : (pledgee ?? holder) !== account) {
-    return warn(
-      pledge,
-      account === undefined
-        ? "Enter your account to check that the pledge is yours."
-        : "The proof is authentic, but the receipt is not your collateral.",
-    );
-  }
+  const interest = describeForeignInterest(receipt, account);
+  if (interest) return { ...warn(pledge, interest.message), tone: interest.tone };
   if (lacksHistory) {
     return warn(`${pledge}, but its history is not verified`, "Remove the file to fetch it.");
   }
@@ -164,5 +190,27 @@ export function describeUnverifiedAge(verdict: Verdict): Verdict {
     tone: "warning",
     title: `${verdict.title.replace(/^✓ /, "")}, but its age is not verified`,
     message: `${verdict.message} Too few operators stated the time, so the proof is current only if this device’s clock is correct.`,
+  };
+}
+
+/** Returns the verdict on an authentic proof that has no record at `atMs`. `title` is absent unless it is a title. */
+export function describeUncoveredTime(atMs: number, title: Title | undefined): Verdict {
+  const [time, id] = [formatExactTime(atMs), title?.receipt.id];
+  const creation = title?.changes.find(({ kind, receipt, parts }) =>
+    kind === "issue" ? receipt === id : parts?.includes(id ?? -1n),
+  );
+  if (!creation || atMs >= creation.timestamp_ms) {
+    const cause = title ? "its history ends earlier" : "it has no history";
+    const message = `The proof is authentic, but ${cause}. Clear the time under “More conditions” to verify it as it is, or remove the file to fetch the history.`;
+    return { tone: "warning", title: `This file does not show ${time}`, message };
+  }
+  const creationTime = formatExactTime(creation.timestamp_ms);
+  const origin = creation.parts
+    ? `It was split from registry id ${creation.receipt} on ${creationTime}. Check that id for an earlier time.`
+    : `It was issued on ${creationTime}.`;
+  return {
+    tone: "warning",
+    title: `Registry id ${id} did not exist yet on ${time}`,
+    message: origin,
   };
 }

@@ -5,14 +5,13 @@ import {
   type BlockProof,
   type Change,
   type Holding,
+  LEDGER_ACCOUNT,
   type PortfolioProof,
-  type Receipt,
   type ReceiptProof,
   type RequestProof,
   type Title,
   findCollateralError,
   formatAccountId,
-  formatQuantity,
   getCommodityName,
   listChanges,
   listHoldings,
@@ -32,6 +31,7 @@ import {
   listFacts,
   listTerms,
 } from "./descriptions.js";
+import { listTotals } from "./quantities.js";
 import { getCurrentAgeMs } from "./time.js";
 import { type Question, describePastProof, describeProof } from "./verdict.js";
 
@@ -61,6 +61,12 @@ export interface View {
   /** The first row is the header. */
   readonly table?: string[][];
   readonly download: Download;
+  /** The receipts whose warehouses' standing the proof includes. */
+  readonly holdings?: readonly Holding[];
+  /** The verified history, if the proof has one. */
+  readonly title?: Title;
+  /** Replaces this view, once the registry has answered a further question. */
+  readonly laterView?: Promise<View | undefined>;
   /** Returns a better file than `download`, if there is one. */
   readonly fetchDownload?: () => Promise<Download | undefined>;
 }
@@ -91,7 +97,8 @@ export function buildBlockView(
     describeVerdict: (ageMs) =>
       describeProof(holding, undefined, time, { ...question, isPast }, ageMs),
     proofTime: { time, row: ["Block", String(height)], getAgeMs, isPast },
-    facts: listFacts(holding),
+    facts: listFacts(holding, isPast ? time : undefined),
+    holdings: [holding],
     terms: listTerms(holding.terms),
     download: {
       proof,
@@ -116,7 +123,8 @@ export function buildReceiptView(
     describeVerdict: (ageMs) =>
       describeProof(shown, changes, getPeriodEnd(period), question, ageMs),
     proofTime: getCheckpointTime(period, question),
-    facts: listFacts(shown),
+    facts: listFacts(shown, "pages" in proof ? getPeriodEnd(period) : undefined),
+    holdings: "pages" in proof ? [record as Holding] : [],
     terms: listTerms(record.terms),
     download: buildReceiptDownload(proof, record.receipt.id),
   };
@@ -126,27 +134,35 @@ function formatAccount(account: number | null | undefined): string {
   return typeof account === "number" ? formatParty(account) : "";
 }
 
+function formatRecipients({ parts, holder, pledgee, account, order, due_ms }: Change): string {
+  if (parts) return `ids ${parts.join(", ")}`;
+  const recipients = [holder, pledgee, account].filter((id) => !order || id !== LEDGER_ACCOUNT);
+  const due = due_ms === undefined ? "" : `due ${formatTime(new Date(Number(due_ms)))}`;
+  return recipients.map(formatAccount).filter(Boolean).join(", pledged to ") || due;
+}
+
 function buildChangeTable(changes: readonly Change[]): string[][] {
   const rows = changes.map((change) => [
     formatExactTime(change.timestamp_ms),
     (change.cause ?? change.kind).replace("_", " "),
     String(change.receipt ?? ""),
-    formatParty(change.signer),
-    change.parts
-      ? `ids ${change.parts.join(", ")}`
-      : [change.holder, change.pledgee, change.account]
-          .map(formatAccount)
-          .filter(Boolean)
-          .join(", pledged to "),
+    change.order ? `The registrar, order ${change.order.slice(0, 8)}…` : formatParty(change.signer),
+    formatRecipients(change),
   ]);
-  return [["Time", "Change", "Registry id", "By", "To"], ...rows];
+  // The registrar takes each step in two operations, of which the first names no recipient.
+  const isFirstHalf = ({ order, request_id }: Change, index: number) =>
+    order !== undefined &&
+    changes[index + 1]?.request_id === request_id &&
+    changes[index + 1]?.receipt === changes[index]?.receipt;
+  const isOmitted = changes.map(isFirstHalf);
+  return [
+    ["Time", "Change", "Registry id", "By", "To"],
+    ...rows.filter((_, index) => !isOmitted[index]),
+  ];
 }
 
-export function buildTitleView(
-  { proof, changes, receipt }: Title,
-  site: ProvedSite,
-  question: Question,
-): View {
+export function buildTitleView(title: Title, site: ProvedSite, question: Question): View {
+  const { proof, changes, receipt } = title;
   const { terms, checkpoint } = proof.current;
   const view = buildReceiptView(proof.current, { receipt, terms, ...site }, question, changes);
   const split = receipt.status === "split" ? changes.at(-1) : undefined;
@@ -162,6 +178,7 @@ export function buildTitleView(
     proofTime: question.atMs === undefined ? view.proofTime : undefined,
     facts: [...view.facts, ...parts],
     table: buildChangeTable(changes),
+    title,
     download: {
       proof,
       fileName: `title-${receipt.id}-period-${checkpoint.period}`,
@@ -203,16 +220,13 @@ export function buildRequestView(proof: RequestProof): View {
 }
 
 function formatTotals(holdings: Holding[]): string {
-  const totals = new Map<string, Receipt>();
-  for (const { receipt } of holdings) {
-    const key = `${receipt.commodity} ${receipt.unit}`;
-    totals.set(key, { ...receipt, quantity: receipt.quantity + (totals.get(key)?.quantity ?? 0n) });
-  }
-  const texts = Array.from(
-    totals.values(),
-    (total) => `${formatQuantity(total)} of ${getCommodityName(total.commodity)}`,
+  const texts = listTotals(holdings.map(({ receipt }) => receipt)).map(
+    ({ name, bushels, weight }) =>
+      bushels ? `${name} ${bushels} (${weight})` : `${name} ${weight}`,
   );
-  return holdings.length === 0 ? "None" : `${holdings.length} (${texts.join(", ")})`;
+  return holdings.length === 0
+    ? "None"
+    : `${holdings.length.toLocaleString("en-US")}: ${texts.join("; ")}`;
 }
 
 export function buildPortfolioView(proof: PortfolioProof, question: Question): View {
@@ -220,7 +234,9 @@ export function buildPortfolioView(proof: PortfolioProof, question: Question): V
   const account = formatAccountId(proof.account);
   const held = holdings.filter(({ receipt }) => receipt.holder === proof.account);
   const suspended = holdings.filter(({ site }) => !site.limits.is_active);
-  const rows = holdings.map(({ receipt, terms, site }) => [
+  const isPledgee = ({ receipt }: Holding) => Number(receipt.pledgee === proof.account);
+  const collateralFirst = holdings.toSorted((left, right) => isPledgee(right) - isPledgee(left));
+  const rows = collateralFirst.map(({ receipt, terms, site }) => [
     String(receipt.id),
     getReceiptNumber(terms) ?? "",
     site.limits.is_active ? site.name : `${site.name} (suspended)`,
@@ -253,6 +269,7 @@ export function buildPortfolioView(proof: PortfolioProof, question: Question): V
       ],
       ["Receipts at suspended warehouses", formatTotals(suspended)],
     ],
+    holdings,
     table: [["Registry id", "Number", "Warehouse", "Grain", "Holder", "Pledgee"], ...rows],
     download: { proof, fileName: `portfolio-${proof.account}-period-${period}` },
   };

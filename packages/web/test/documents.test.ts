@@ -28,7 +28,7 @@ test("total a portfolio without the receipts of a suspended warehouse", async (c
       result["Collateral pledged to this account"],
       result["Receipts at suspended warehouses"],
     ],
-    ["warning", "3 (2800000 lb of corn)", "1 (1400000 lb of corn)"],
+    ["warning", "3: corn 50,000 bu (2,800,000 lb)", "1: corn 25,000 bu (1,400,000 lb)"],
   );
   assert.equal(await page.locator("#table tr").count(), 5);
   assert.ok(
@@ -86,7 +86,7 @@ test("list the parts of a split receipt, and its holder at a past time", async (
   const past = await verifyFile(page, text, { time });
   assert.deepEqual([past.tone, past.Holder], ["warning", "ACC-3-89"]);
   const beforeIssue = await verifyFile(page, text, { time: "2020-01-01T00:00:01" });
-  assert.match(beforeIssue.verdict ?? "", /does not show the receipt at that time/);
+  assert.match(beforeIssue.verdict ?? "", /did not exist yet/);
 });
 
 test("show what a request changed", async (context) => {

@@ -55,6 +55,7 @@ export async function openPage(
   {
     isPinned = true,
     deviceMs = NOW_MS,
+    script = bundle.script,
     mirrors = [] as Behavior[],
     behaviors = [...listOperators(HONEST_ROUTES).slice(0, 3), refuseWith("not_ready")],
   } = {},
@@ -64,7 +65,7 @@ export async function openPage(
     mirrors: (await startOperators(context, mirrors)).operators,
   };
   const html = isPinned
-    ? renderPage(bundle, JSON.stringify(registry), "Prairie </script> Registry")
+    ? renderPage({ ...bundle, script }, JSON.stringify(registry), "Prairie </script> Registry")
     : renderPage(bundle);
   const page = await browser.newPage(PHONE);
   const errors: Error[] = [];

@@ -91,7 +91,7 @@ test("total the pledges to an account and those to others", async (context) => {
   const result = await verifyFile(page, getDocument("holder_portfolio").text, fields);
   assert.deepEqual(
     [result["Collateral pledged to this account"], result["Held and pledged to others"]],
-    ["None", "2 (1960000 lb of corn)"],
+    ["None", "2: corn 35,000 bu (1,960,000 lb)"],
   );
 });
 
@@ -175,7 +175,7 @@ test("show the record after a change at the time of its row", async (context) =>
   assert.match(await page.locator("#table td").first().innerText(), /:01\.900/);
   const time = fields.time.replace(/9$/, "899");
   const earlier = await verifyFile(page, getDocument("split_title").text, { time });
-  assert.match(earlier.verdict ?? "", /does not show the receipt at that time/);
+  assert.match(earlier.verdict ?? "", /did not exist yet/);
 });
 
 test("name the cause of a damaged batch and of a time without a record", async (context) => {
@@ -192,8 +192,7 @@ test("name the cause of a damaged batch and of a time without a record", async (
   const verifyAt = (time: string) =>
     verifyFile(page, getDocument("split_title").text, { receipt: "2", time });
   assert.match((await verifyAt("2099-01-01T00:00:01")).verdict ?? "", /is in the future/);
-  await verifyAt("2020-01-01T00:00:01");
-  assert.match(await page.locator("#result-detail").innerText(), /2027.*2027.*2020/);
+  assert.match((await verifyAt("2020-01-01T00:00:01")).verdict ?? "", /2020.*issued on .*2027/s);
 });
 
 test("read the fields of terms in any JSON spelling", () => {

@@ -23,6 +23,7 @@ import {
 } from "../quantities.js";
 import { parseInteger } from "../typed-ids.js";
 import type { BoundWallet } from "./journal.js";
+import { loadOrders } from "./orders.js";
 import { createProofNote, createReceiptCard, submitIntent } from "./request-screens.js";
 import { createAccountInput, createInputScanner } from "./setup-screens.js";
 import * as ui from "./ui.js";
@@ -95,13 +96,19 @@ function createTotals(held: readonly Holding[]): HTMLElement {
   return ui.createCard(...(rows.length > 0 ? rows : [ui.createText(advice)]));
 }
 
-async function loadGrain({ ledger, signer }: BoundWallet): Promise<ui.Content[]> {
+async function loadGrain(wallet: BoundWallet): Promise<ui.Content[]> {
+  const { ledger, signer } = wallet;
   const [{ account }, { period }] = [signer, await ledger.proveState()];
   const [portfolio, { leaf }] = await Promise.all([
     ledger.client.fetchPortfolio(account, { period }),
     ledger.client.fetchAccountProof(account, { period }),
   ]);
   const holdings = listHoldings(portfolio).reverse();
+  const orders = await loadOrders(
+    wallet,
+    holdings.map(({ receipt }) => receipt.id),
+    period,
+  );
   const held = holdings.filter(({ receipt }) => receipt.holder === account);
   const others = holdings.filter(({ receipt }) => receipt.holder !== account);
   return [
@@ -113,6 +120,7 @@ async function loadGrain({ ledger, signer }: BoundWallet): Promise<ui.Content[]>
         ui.createLink("recover", "link", "Recover with my sheet"),
       ),
     createTotals(held),
+    ...orders,
     held.length > 0 && ui.createHeading("Your receipts"),
     createReceiptList(held, account),
     others.length > 0 && ui.createHeading("Others’ grain"),

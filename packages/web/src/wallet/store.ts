@@ -52,6 +52,8 @@ interface Schema extends DBSchema {
   settings: { key: string; value: Identity };
   requests: { key: number; value: RequestEntry; indexes: { state: string; operations: string } };
   deals: { key: string; value: DealFile };
+  /** By account, the ids of its receipts at the last visit. */
+  receipts: { key: number; value: bigint[] };
 }
 
 export class PendingRequestError extends Error {
@@ -64,8 +66,8 @@ export function isFinal({ state }: RequestEntry): boolean {
   return state !== "pending" && state !== "unknown";
 }
 
-function checkIdentity(stored: Identity | undefined, expectedKey: string | undefined): void {
-  if (stored?.publicKey !== expectedKey)
+function checkIdentity(stored: Identity | undefined, expected: Identity | undefined): void {
+  if (stored?.publicKey !== expected?.publicKey || stored?.account !== expected?.account)
     throw new Error("Another tab has changed this wallet. Reload the page.");
 }
 
@@ -77,6 +79,7 @@ export class Store {
       upgrade(created) {
         created.createObjectStore("settings");
         created.createObjectStore("deals");
+        created.createObjectStore("receipts");
         const options = { keyPath: "sequence", autoIncrement: true };
         const requests = created.createObjectStore("requests", options);
         requests.createIndex("state", "state");
@@ -93,7 +96,7 @@ export class Store {
   /** Stores `identity` if the stored one is that of `previous`. */
   async writeIdentity(identity: Identity, previous: Identity | undefined): Promise<void> {
     const { store, done } = this.database.transaction("settings", "readwrite", DURABLE);
-    checkIdentity(await store.get(IDENTITY_KEY), previous?.publicKey);
+    checkIdentity(await store.get(IDENTITY_KEY), previous);
     await Promise.all([store.put(identity, IDENTITY_KEY), done]);
     // Without it, a browser may evict the database when the disk is full.
     void navigator.storage.persist().catch(() => false);
@@ -101,9 +104,9 @@ export class Store {
 
   /** Deletes everything, unless a request is pending. */
   async deleteWallet(identity: Identity): Promise<void> {
-    const names = ["settings", "requests", "deals"] as const;
+    const names = ["settings", "requests", "deals", "receipts"] as const;
     const transaction = this.database.transaction(names, "readwrite", DURABLE);
-    checkIdentity(await transaction.objectStore("settings").get(IDENTITY_KEY), identity.publicKey);
+    checkIdentity(await transaction.objectStore("settings").get(IDENTITY_KEY), identity);
     const pending = await transaction.objectStore("requests").index("state").get("pending");
     if (pending) throw new PendingRequestError(pending);
     await Promise.all([
@@ -134,7 +137,7 @@ export class Store {
     if (equal) return equal;
     const pending = await requests.index("state").get("pending");
     if (pending) throw new PendingRequestError(pending);
-    checkIdentity(await settings.get(IDENTITY_KEY), current?.publicKey);
+    checkIdentity(await settings.get(IDENTITY_KEY), current);
     const [sequence] = await Promise.all([
       requests.add(entry as RequestEntry),
       replacement && settings.put(replacement, IDENTITY_KEY),
@@ -176,6 +179,14 @@ export class Store {
     const file = update(await store.get(id));
     await Promise.all([store.put(file, id), done]);
     return file;
+  }
+
+  async readKnownReceipts(account: number): Promise<bigint[]> {
+    return (await this.database.get("receipts", account)) ?? [];
+  }
+
+  async writeKnownReceipts(account: number, ids: bigint[]): Promise<void> {
+    await this.database.put("receipts", ids, account);
   }
 
   readDeal(id: string): Promise<DealFile | undefined> {

@@ -64,6 +64,8 @@ export function formatWho(account: number, ownAccount: number | undefined): stri
 
 export function describeStanding(receipt: Receipt, ownAccount: number | undefined): string {
   const { status, holder, pledgee } = receipt;
+  if (holder === LEDGER_ACCOUNT)
+    return status === "active" ? "On hold by order of the registrar" : "Voided by the registrar";
   if (status !== "active") return status === "split" ? "Split into new receipts" : "Cancelled";
   const owner = `Held by ${formatWho(holder, ownAccount)}`;
   if (pledgee === LEDGER_ACCOUNT) return `${owner}, locked for a deal`;

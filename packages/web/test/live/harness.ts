@@ -13,11 +13,14 @@ import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after } from "node:test";
+import { pathToFileURL } from "node:url";
 import { promisify } from "node:util";
 
 import type { BrowserContext, Page } from "playwright-core";
 import { AccountKey, Client, formatAccountId } from "vidalia-client";
 
+import { bundlePage } from "../../build/bundles.js";
+import { renderPage } from "../../build/page.js";
 import { PHONE, launchBrowser } from "../browser.js";
 
 /** Longer than two timeouts of the wallet's client and the lifetime of a request. */
@@ -27,7 +30,7 @@ const REGISTRY_FILE = join(DEVNET_DIRECTORY, "registry.json");
 const registryText = await readFile(REGISTRY_FILE, "utf8");
 
 export const { operators } = JSON.parse(registryText) as {
-  operators: { api_url: string; pid: number }[];
+  operators: { api_url: string; pid: number; config_file: string }[];
 };
 export const client = new Client(registryText);
 export const directory = await mkdtemp(join(tmpdir(), "vidalia-wallet-"));
@@ -68,12 +71,24 @@ export async function readKey(account: number): Promise<AccountKey> {
   return AccountKey.parseFile(await readFile(await writeKeyFile(account), "utf8"));
 }
 
-/** Runs `vidalia` with the key of the devnet's `account`, and returns its JSON. */
+/** Runs `vidalia`, and returns its JSON. */
+export async function runProgram(...words: string[]) {
+  const { stdout } = await promisify(execFile)(VIDALIA_BINARY, [...words, "--json"]);
+  return JSON.parse(stdout) as Record<string, unknown>;
+}
+
+/** Like `runProgram`, with the registry file and the key of the devnet's `account`. */
 export async function runCommand(account: number | undefined, ...words: string[]) {
   const key = account === undefined ? [] : [`--key=${await writeKeyFile(account)}`];
-  const options = [...words, ...key, `--registry=${REGISTRY_FILE}`, "--json"];
-  const { stdout } = await promisify(execFile)(VIDALIA_BINARY, options);
-  return JSON.parse(stdout) as Record<string, unknown>;
+  return runProgram(...words, ...key, `--registry=${REGISTRY_FILE}`);
+}
+
+export async function openVerificationPage(): Promise<Page> {
+  const path = createPath(".html");
+  await writeFile(path, renderPage(await bundlePage("verification"), registryText));
+  const page = await openPhone();
+  await page.goto(pathToFileURL(path).href);
+  return page;
 }
 
 export async function openTab(context: BrowserContext, url = WALLET_URL): Promise<Page> {
