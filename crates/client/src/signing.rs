@@ -83,19 +83,19 @@ impl Client {
         UnsignedRequest::new(registry_id, public_key, &body, Purpose::Request)
     }
 
-    /// Applies the operation that `build_operation` returns for the current version of receipt
+    /// Applies the operations that `build_operation` returns for the current version of receipt
     /// `id`, and returns its acknowledgment, which may prove a rejection.
     ///
     /// The version is first one operator's unproved statement. If the ledger proves a version
     /// conflict, a second request is signed only for a version that the members had when the call
     /// began. A later version may be another holding or another pledge. A release or an enforcement
     /// signs only such a version. `build_operation` may be called for versions that are not signed.
-    pub async fn write_receipt(
+    pub async fn write_receipt<T: Into<Vec<Operation>>>(
         &self,
         key: &dyn RequestSigner,
         account: AccountId,
         id: ReceiptId,
-        build_operation: impl Fn(VersionedReceipt) -> Operation,
+        build_operation: impl Fn(VersionedReceipt) -> T,
     ) -> Result<Acknowledgment, SubmitError> {
         self.write_observed_receipt(key, account, id, build_operation, |_| {})
             .await
@@ -104,12 +104,12 @@ impl Client {
     /// Like [`Client::write_receipt`], and calls `record_request` before it sends each request.
     /// With the id and the expiry of the last one, [`Client::find_request`] resolves an interrupted
     /// write.
-    pub async fn write_observed_receipt(
+    pub async fn write_observed_receipt<T: Into<Vec<Operation>>>(
         &self,
         key: &dyn RequestSigner,
         account: AccountId,
         id: ReceiptId,
-        build_operation: impl Fn(VersionedReceipt) -> Operation,
+        build_operation: impl Fn(VersionedReceipt) -> T,
         record_request: impl FnMut(&SignedRequest),
     ) -> Result<Acknowledgment, SubmitError> {
         self.run_write((key, account), id, build_operation, record_request, None)
@@ -118,12 +118,12 @@ impl Client {
 
     /// Like [`Client::write_observed_receipt`], and also returns a block proof of receipt `id`, which
     /// usually arrives with the acknowledgment.
-    pub async fn write_proved_receipt(
+    pub async fn write_proved_receipt<T: Into<Vec<Operation>>>(
         &self,
         key: &dyn RequestSigner,
         account: AccountId,
         id: ReceiptId,
-        build_operation: impl Fn(VersionedReceipt) -> Operation,
+        build_operation: impl Fn(VersionedReceipt) -> T,
         record_request: impl FnMut(&SignedRequest),
     ) -> Result<ProvedWrite, SubmitError> {
         let (ids, signer) = (&[id], (key, account));
@@ -139,11 +139,11 @@ impl Client {
         Ok(self.complete_proved_write(acknowledgment, proof).await)
     }
 
-    async fn run_write(
+    async fn run_write<T: Into<Vec<Operation>>>(
         &self,
         (key, account): (&dyn RequestSigner, AccountId),
         id: ReceiptId,
-        build_operation: impl Fn(VersionedReceipt) -> Operation,
+        build_operation: impl Fn(VersionedReceipt) -> T,
         mut record_request: impl FnMut(&SignedRequest),
         mut proof: Option<&mut ProofRequest<'_>>,
     ) -> Result<Acknowledgment, SubmitError> {
@@ -151,10 +151,10 @@ impl Client {
             instant: Instant::now(),
             device_ms: self.get_device_ms(),
         };
-        let build_version = |version| build_operation(VersionedReceipt { id, version });
+        let build_version = |version| build_operation(VersionedReceipt { id, version }).into();
         let sign_operation =
-            |operation| self.sign_operations(key, Signer::Account(account), vec![operation]);
-        let is_pledge_end = ends_pledge(&build_version(0));
+            |operations| self.sign_operations(key, Signer::Account(account), operations);
+        let is_pledge_end = build_version(0).iter().any(ends_pledge);
         let version = match is_pledge_end {
             true => self.fetch_prior_versions(&[id], start).await?[0].unwrap_or(UNPLEDGED_VERSION),
             false => self.fetch_unverified_version(id).await?,
@@ -200,12 +200,11 @@ impl Client {
         &self,
         key: &dyn RequestSigner,
         account: AccountId,
-        operation: Operation,
+        operations: Vec<Operation>,
     ) -> Result<SignedRequest, SubmitError> {
         let signer = (key.get_public_key(), Signer::Account(account));
         let registry_id = self.get_registry_id().await?;
-        let request =
-            self.build_request(registry_id, signer, vec![operation], self.get_device_ms());
+        let request = self.build_request(registry_id, signer, operations, self.get_device_ms());
         self.collect_signature(key, request).await
     }
 

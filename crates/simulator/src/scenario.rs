@@ -144,6 +144,11 @@ impl Scenario {
             && self.setup.protocol_version > ProtocolVersion::V1
     }
 
+    /// Returns whether they also have delegates and a registrar, as in the upper half of those seeds.
+    pub(crate) fn has_registrar(&self) -> bool {
+        self.has_deals() && self.seed % 100_000_000 >= 50_000_000
+    }
+
     /// Returns a scenario without faults.
     pub fn new(seed: u64, setup: Setup) -> Self {
         Self {

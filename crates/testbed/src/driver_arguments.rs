@@ -37,6 +37,9 @@ pub struct DriverArguments {
     /// Write only receipts whose id modulo COUNT is INDEX, so that COUNT drivers can run together.
     #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1")]
     partition: Partition,
+    /// Percentage of generated writes that are swaps or locked sales.
+    #[arg(long, value_name = "P", default_value_t = 0, conflicts_with = "workload", value_parser = value_parser!(u32).range(..=100))]
+    deal_percent: u32,
     /// Run this workload file instead of generated load.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["rate", "seconds", "seed", "partition"])]
     workload: Option<PathBuf>,
@@ -126,6 +129,7 @@ impl DriverArguments {
             duration_ms: seconds * 1_000,
             seed,
             partition,
+            deal_percent: self.deal_percent,
         })
     }
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use vidalia_client::VerifiedBlockProof;
 use vidalia_types::{
     AccountId, BlsPublicKey, Checkpoint, Height, Outcome, Period, Receipt, ReceiptId, RequestId,
-    StateRoot,
+    StateRoot, VersionedReceipt,
 };
 
 pub const HISTORY_FORMAT_VERSION: u8 = 2;
@@ -56,6 +56,29 @@ pub enum Change {
     Transfer(AccountId),
     Pledge(AccountId),
     Release,
+    /// A deal in which `to` gets the receipt, and gives `other` to the signer.
+    Swap {
+        to: AccountId,
+        other: VersionedReceipt,
+    },
+    /// The signer locks a sale to this account.
+    Lock(AccountId),
+    /// That account confirms the sale, which uses two versions.
+    Settle(AccountId),
+}
+
+impl Change {
+    /// Returns the other party, if the change is a deal.
+    pub fn get_party(self) -> Option<AccountId> {
+        match self {
+            Self::Transfer(_) | Self::Pledge(_) | Self::Release => None,
+            Self::Swap { to, .. } | Self::Lock(to) | Self::Settle(to) => Some(to),
+        }
+    }
+
+    pub fn count_versions(self) -> u32 {
+        1 + u32::from(matches!(self, Self::Settle(_)))
+    }
 }
 
 /// A verified acknowledgment: the outcome, and its position in the execution order.
@@ -80,6 +103,27 @@ pub struct WriteRecord {
     pub finished_ms: u64,
     /// `None` if the request was refused or its outcome is unknown.
     pub execution: Option<Execution>,
+}
+
+impl WriteRecord {
+    /// Iterates over this write and, for a swap, over the same as a write on the other receipt.
+    pub fn iterate_sides(&self) -> impl Iterator<Item = Self> + use<> {
+        let (id, version) = (self.receipt, self.version);
+        let mirror = match self.change {
+            Change::Swap { to, other } => Some(Self {
+                signer: to,
+                receipt: other.id,
+                version: other.version,
+                change: Change::Swap {
+                    to: self.signer,
+                    other: VersionedReceipt { id, version },
+                },
+                ..*self
+            }),
+            _ => None,
+        };
+        [*self].into_iter().chain(mirror)
+    }
 }
 
 /// The block of a verified acknowledgment or block proof.
@@ -279,6 +323,12 @@ impl History {
             return Err(HistoryError::Duration(duration_ms));
         }
         (is_complete.then_some(history)).ok_or(HistoryError::Truncated(actual_count))
+    }
+
+    /// Iterates over the receipts of all proofs and block proofs, each with the height of its state.
+    pub fn iterate_proved_states(&self) -> impl Iterator<Item = (&ReceiptState, Height)> {
+        let proofs = (self.proofs.iter()).map(|proof| (&proof.receipt, proof.height));
+        proofs.chain((self.block_proofs.iter()).map(|proof| (&proof.receipt, proof.block.height)))
     }
 
     /// Iterates over the observed periods, each with the time from its end until its checkpoint

@@ -110,6 +110,9 @@ pub struct Report {
     pub submit_to_proof_ms: Distribution,
     pub submit_to_block_proof_ms: Distribution,
     pub nonce_read_ms: Distribution,
+    /// The samples of `acknowledgment_ms` that are of deals, and the others.
+    pub deal_acknowledgment_ms: Distribution,
+    pub plain_acknowledgment_ms: Distribution,
     /// Of every proof, from its own start.
     pub proof_ms: Distribution,
     /// From the start of a cold job until its proof is verified. No other latency includes these jobs.
@@ -190,6 +193,7 @@ impl fmt::Display for Report {
         for (name, distribution) in [
             ("read by nonce", self.nonce_read_ms),
             ("cold job", self.cold_job_ms),
+            ("deal", self.deal_acknowledgment_ms),
         ] {
             if distribution.sample_count > 0 {
                 writeln!(formatter, "{name:16} {distribution}")?;
@@ -252,6 +256,8 @@ impl RunRecords<'_> {
         self.check_expectations(&mut report);
         self.add_latencies(&mut report);
         self.add_block_latencies(&mut report);
+        report.deal_acknowledgment_ms = self.summarize_writes(true);
+        report.plain_acknowledgment_ms = self.summarize_writes(false);
         report
     }
 
@@ -369,6 +375,16 @@ impl RunRecords<'_> {
         )
     }
 
+    fn summarize_writes(&self, is_deal: bool) -> Distribution {
+        let records = self.iterate_records(true).filter(|(index, record)| {
+            let party =
+                (self.workload.find_write(*index)).and_then(|(_, write)| write.change.get_party());
+            party.is_some() == is_deal && record.cold_proof.is_none()
+        });
+        let samples = records.map(|(_, record)| self.create_sample(record.start_ms, record));
+        self.summarize_samples(&Vec::from_iter(samples))
+    }
+
     fn add_latencies(&self, report: &mut Report) {
         let list_samples = |is_write,
                             get_start_ms: fn(&StepRecord) -> Option<u32>|
@@ -469,8 +485,8 @@ fn summarize_overlapping(samples: &[Sample], at_ms: u64, until_ms: Option<u64>) 
 /// Returns the outcome of `change` on a receipt to which it has just been applied.
 fn get_repetition_outcome(change: Change) -> Outcome {
     match change {
-        Change::Transfer(_) => Outcome::NotHolder,
-        Change::Pledge(_) => Outcome::Pledged,
+        Change::Transfer(_) | Change::Swap { .. } | Change::Settle(_) => Outcome::NotHolder,
+        Change::Pledge(_) | Change::Lock(_) => Outcome::Pledged,
         Change::Release => Outcome::NotPledgee,
     }
 }

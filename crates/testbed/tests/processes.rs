@@ -101,6 +101,21 @@ fn report_and_combine_cold_jobs_apart_from_batches() {
 }
 
 #[test]
+fn swap_lock_and_settle_while_an_operator_loses_its_disk() {
+    let fixture = Fixture::new();
+    let faults = json!([{"at_ms": 1_000, "until_ms": 2_000, "kind": "wipe", "operators": [1]}]);
+    let options = "--receipts 20 --accounts 5 --deal-percent 60 --history history.jsonl";
+    fixture.run_faults(faults, options, 0);
+    let history = fs::read_to_string(fixture.directory.path().join("history.jsonl")).unwrap();
+    for kind in ["swap", "lock", "settle"] {
+        assert!(
+            history.contains(&format!(r#""change":{{"{kind}":"#)),
+            "{kind}"
+        );
+    }
+}
+
+#[test]
 fn write_only_the_active_receipts_of_a_registry_with_retired_ones() {
     let report = Fixture::new().run_cluster("--active-receipts 500 --rate 100 --seconds 2");
     assert_eq!(report["committed_count"], 200);

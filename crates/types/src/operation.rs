@@ -191,6 +191,12 @@ impl Operation {
     }
 }
 
+impl From<Operation> for Vec<Operation> {
+    fn from(operation: Operation) -> Self {
+        vec![operation]
+    }
+}
+
 /// What the signer of an operation must be to its receipt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SignerRole {

@@ -45,6 +45,7 @@ def test_record_devnet_with_failover(tmp_path: Path) -> None:
     assert check_record(record, Assumptions())["violations"]["operator_recovery"]["count"] == 2
     requests = Evidence(record, assumptions).requests.values()
     assert {request.write.receipt % 3 for request in requests} == {2}
+    assert any(request.write.confirmer is not None for request in requests)
 
 
 def test_report_unreachable_registry(tmp_path: Path, capsys: pytest.CaptureFixture[str]) -> None:

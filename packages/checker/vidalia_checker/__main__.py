@@ -13,6 +13,8 @@ from .record import Header, read_record
 from .recorder import RecordOptions, record_run
 from .report import check_record
 
+DEAL_FRACTION = 0.3
+
 
 def parse_positive_integer(text: str) -> int:
     if int(text) <= 0:
@@ -47,6 +49,7 @@ def create_parser() -> argparse.ArgumentParser:
         metavar="I/N",
         help="write only receipts whose id modulo N is I; no other client may write them",
     )
+    record.add_argument("--no-deals", action="store_true", help="for protocol versions below 4")
     for name, default, description in (
         ("--seconds", 60, "duration of the writes"),
         ("--rate", 10, "workload steps per second, at most"),
@@ -97,6 +100,7 @@ def run_command(argument_list: list[str]) -> int:
                 arguments.receipt_count,
                 arguments.partition,
                 1000 * arguments.timeout_seconds,
+                0 if arguments.no_deals else DEAL_FRACTION,
             )
             asyncio.run(record_run(read_registry(arguments.registry), options, arguments.output))
             return 0

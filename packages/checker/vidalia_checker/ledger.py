@@ -1,4 +1,4 @@
-"""Signed requests with one operation, and their execution (docs/protocol/state.md)."""
+"""Signed requests with one operation or deal, and their execution (state.md and deals.md)."""
 
 import struct
 from dataclasses import dataclass, replace
@@ -12,6 +12,12 @@ from .protocol import U32, Json, compute_hash
 MAX_LIFETIME_MS = 60_000
 BODY = struct.Struct("<BBIQIIBQI")
 REQUEST_TAG = b"vidalia/req/v1"
+HEADER = struct.Struct("<BBIQII")
+SALE = struct.Struct("<QQIIIIIBQIIII")
+"""A deal without locks, of a leg with one transfer and a leg without operations."""
+LEG_EXPIRY_MS = 253_370_764_800_000
+LEG_SIGNATURE_BYTES = 129
+EXTENSION = 9
 
 
 class Operation(IntEnum):
@@ -36,6 +42,9 @@ class Write:
     to: int
     expires_at_ms: int
     nonce: int
+    confirmer: int | None = None
+    """If set, the transfer is a leg of a deal that this account must confirm."""
+    is_confirmed: bool = True
 
     def is_executable(self, first_timestamp_ms: int, last_timestamp_ms: int) -> bool:
         """Returns whether the expiry admits a block timestamp in the inclusive range."""
@@ -63,6 +72,32 @@ def compute_request_id(registry_id: str, public_key: bytes, body: bytes) -> byte
     return compute_hash(REQUEST_TAG + bytes.fromhex(registry_id) + public_key + body)
 
 
+def encode_extension(payload: bytes) -> bytes:
+    return bytes([EXTENSION]) + U32(len(payload)) + payload
+
+
+def sign_body(body: bytes, registry_id: str, key: Ed25519PrivateKey) -> tuple[bytes, bytes, bytes]:
+    """Returns the public key, the request id and the signature."""
+    public_key = key.public_key().public_bytes_raw()
+    request_id = compute_request_id(registry_id, public_key, body)
+    return public_key, request_id, key.sign(b"\x0e" + REQUEST_TAG + request_id)
+
+
+def encode_sale(write: Write, confirmer: int, transfer: bytes, registry_id: str) -> bytes:
+    """Returns the submission of a deal that is valid whenever its request is."""
+    interval_ms = (write.expires_at_ms - MAX_LIFETIME_MS, write.expires_at_ms)
+    seller_leg = (write.signer, 1, Operation.TRANSFER, write.receipt, write.version, write.to)
+    deal = SALE.pack(*interval_ms, write.nonce, 0, 2, *seller_leg, confirmer, 0)
+    leg_header = encode_extension(b"\3" + compute_hash(b"vidalia/deal/v1" + deal))
+    legs = [(write.signer, [leg_header, transfer]), (confirmer, [leg_header])]
+    entries = []
+    for index, (account, operations) in enumerate(legs[: 1 + write.is_confirmed]):
+        header = HEADER.pack(1, 0, account, LEG_EXPIRY_MS, index, len(operations))
+        fields = sign_body(header + b"".join(operations), registry_id, derive_account_key(account))
+        entries.append(bytes([index]) + b"".join(fields))
+    return encode_extension(b"\0" + U32(len(entries)) + b"".join(entries) + deal)
+
+
 def sign_write(write: Write, registry_id: str, key: Ed25519PrivateKey | None = None) -> bytes:
     """Returns the encoded request; `key` defaults to the test key of `write.signer`."""
     key = key or derive_account_key(write.signer)
@@ -70,9 +105,11 @@ def sign_write(write: Write, registry_id: str, key: Ed25519PrivateKey | None = N
     body = BODY.pack(*header, 1, write.operation, write.receipt, write.version)
     if write.operation != Operation.RELEASE:
         body += U32(write.to)
-    public_key = key.public_key().public_bytes_raw()
-    request_id = compute_request_id(registry_id, public_key, body)
-    return public_key + key.sign(b"\x0e" + REQUEST_TAG + request_id) + body
+    if write.confirmer is not None:
+        transfer = body[HEADER.size :]
+        body = body[: HEADER.size] + encode_sale(write, write.confirmer, transfer, registry_id)
+    public_key, _, signature = sign_body(body, registry_id, key)
+    return public_key + signature + body
 
 
 def corrupt_signature(encoding: bytes) -> bytes:
@@ -80,11 +117,20 @@ def corrupt_signature(encoding: bytes) -> bytes:
     return encoding[:64] + bytes([encoding[64] ^ 1]) + encoding[65:]
 
 
+def decode_write(body: bytes) -> Write:
+    _, _, signer, expires_at_ms, nonce, _, operation, receipt, version = BODY.unpack_from(body)
+    if operation != EXTENSION:
+        to = int.from_bytes(body[BODY.size :], "little")
+        return Write(Operation(operation), receipt, version, signer, to, expires_at_ms, nonce)
+    *_, receipt, version, to, confirmer, _ = SALE.unpack(body[-SALE.size :])
+    is_confirmed = len(body) - HEADER.size - SALE.size >= 2 * LEG_SIGNATURE_BYTES
+    fields = (receipt, version, signer, to, expires_at_ms, nonce, confirmer, is_confirmed)
+    return Write(Operation.TRANSFER, *fields)
+
+
 def decode_request(encoding: bytes, registry_id: str) -> Request:
     public_key, signature, body = encoding[:32], encoding[32:96], encoding[96:]
-    _, _, signer, expires_at_ms, nonce, _, operation, receipt, version = BODY.unpack_from(body)
-    to = int.from_bytes(body[BODY.size :], "little")
-    write = Write(Operation(operation), receipt, version, signer, to, expires_at_ms, nonce)
+    write = decode_write(body)
     request_id = compute_request_id(registry_id, public_key, body)
     has_valid_signature = True
     try:
@@ -92,7 +138,7 @@ def decode_request(encoding: bytes, registry_id: str) -> Request:
         Ed25519PublicKey.from_public_bytes(public_key).verify(signature, message)
     except InvalidSignature:
         has_valid_signature = False
-    has_signer_key = public_key == derive_account_key(signer).public_key().public_bytes_raw()
+    has_signer_key = public_key == derive_account_key(write.signer).public_key().public_bytes_raw()
     return Request(request_id.hex(), write, has_valid_signature, has_signer_key)
 
 
@@ -110,6 +156,8 @@ def execute_request(state: ReceiptState, request: Request) -> tuple[str, Receipt
     for outcome, applies in rejections.items():
         if applies:
             return outcome, state
+    if not write.is_confirmed:
+        return "wrong_key", state
     state = replace(state, version=(state.version + 1) % 2**32)
     if write.operation == Operation.TRANSFER:
         return "committed", replace(state, holder=write.to)

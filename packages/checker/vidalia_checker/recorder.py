@@ -26,6 +26,7 @@ class RecordOptions:
     receipt_count: int
     partition: tuple[int, int]
     timeout_ms: int
+    deal_fraction: float
 
 
 async def record_run(header: Header, options: RecordOptions, output_file: Path) -> None:
@@ -58,7 +59,8 @@ async def run_phases(client: Client, options: RecordOptions) -> Trailer:
             checkpoint_tasks.append(tasks.create_task(client.fetch_checkpoint(period, 2**63)))
 
     pollers = [tasks.create_task(follow_periods()), tasks.create_task(poll_operators(client))]
-    workloads = [ReceiptWorkload(client, proof, start_ms + options.duration_ms) for proof in proofs]
+    end_ms = start_ms + options.duration_ms
+    workloads = [ReceiptWorkload(client, proof, end_ms, options.deal_fraction) for proof in proofs]
     mean_interval_ms = 1000 * len(workloads) / options.steps_per_second
     await asyncio.gather(*(workload.run_steps(mean_interval_ms) for workload in workloads))
 

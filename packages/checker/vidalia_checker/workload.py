@@ -28,7 +28,8 @@ DAY_MS = 86_400_000
 
 
 class ReceiptWorkload:
-    def __init__(self, client: Client, initial_proof: Json, end_ms: int) -> None:
+    def __init__(self, client: Client, initial_proof: Json, end_ms: int, deal_fraction: float) -> None:
+        self.deal_fraction = deal_fraction
         self.client = client
         self.transport = client.transport
         self.end_ms = end_ms
@@ -65,6 +66,7 @@ class ReceiptWorkload:
             signer = self.state.holder
         else:
             operation, signer = Operation.RELEASE, self.state.pledgee
+        is_deal = operation == Operation.TRANSFER and random.random() < self.deal_fraction
         return Write(
             operation,
             self.receipt,
@@ -73,6 +75,7 @@ class ReceiptWorkload:
             to=random.randrange(self.account_count),
             expires_at_ms=get_time_ms() + random.choice(LIFETIMES_MS),
             nonce=random.getrandbits(32),
+            confirmer=random.randrange(self.account_count) if is_deal else None,
         )
 
     async def send_valid(self) -> None:
@@ -91,7 +94,8 @@ class ReceiptWorkload:
             [
                 (replace(write, signer=other_account), None),
                 (replace(write, version=write.version ^ 1), None),
-                (replace(write, operation=operation, signer=self.state.holder), None),
+                (replace(write, operation=operation, signer=self.state.holder, confirmer=None), None),
+                *[(replace(write, is_confirmed=False), None)] * (write.confirmer is not None),
                 (write, derive_account_key(other_account)),
             ]
         )

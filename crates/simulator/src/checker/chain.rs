@@ -108,8 +108,12 @@ impl Chain {
                             *id,
                             body,
                             |model, signer, extension| {
-                                self.deals
-                                    .execute_extension(model, &block, signer, extension)
+                                self.deals.execute_extension(
+                                    model,
+                                    &block,
+                                    (signer, extension),
+                                    outcome,
+                                )
                             },
                         );
                         let actual = outcome.map(|outcome| outcome == Outcome::Committed);

@@ -1,14 +1,17 @@
 //! An independent model of the deals of simulated clients: each leg has at most one transfer, and
-//! only the first one locks.
+//! only the first one locks. Or else the only leg has one act of the registrar.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use vidalia_types::{
-    AccountId, Block, Deal, DealId, Exclusion, Extension, Height, LEDGER_ACCOUNT, Operation,
-    ReceiptId, SignedDeal, VersionedReceipt, limits::PERIOD_MS,
+    AccountId, Block, Deal, DealId, Exclusion, Extension, Height, LEDGER_ACCOUNT, LegSignature,
+    Operation, Outcome, RegistrarAction, SignedDeal, VersionedReceipt, limits::PERIOD_MS,
 };
 
-use super::ledger_model::{Holding, LedgerModel};
+use super::{
+    authority_model::{AuthorityModel, REGISTRAR},
+    ledger_model::{Holding, LedgerModel},
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
@@ -26,6 +29,7 @@ pub struct DealModel {
     /// Each deal with its phases and the heights from which they hold, oldest first.
     deals: BTreeMap<DealId, (Deal, Vec<(Height, Phase)>)>,
     exclusions: Vec<Exclusion>,
+    pub authorities: AuthorityModel,
     /// The deals that have committed or been withdrawn, in lost blocks too.
     ended_ids: BTreeSet<DealId>,
     /// A deal that has committed after it had ended.
@@ -52,6 +56,7 @@ fn build_holding(holder: AccountId, pledgee: Option<AccountId>, version: u32) ->
 
 impl DealModel {
     pub fn remove_blocks_above(&mut self, height: Height) {
+        self.authorities.remove_blocks_above(height);
         self.exclusions
             .retain(|exclusion| exclusion.height <= height);
         (self.deals.values_mut())
@@ -116,6 +121,7 @@ impl DealModel {
             }
         }
         self.exclusions.extend(exclusion);
+        self.authorities.begin_block(holdings, block);
     }
 
     /// Returns whether `deal` lacks nothing but signatures in `block`.
@@ -143,8 +149,77 @@ impl DealModel {
             && has_receipts
     }
 
-    /// Executes `extension` of `signer`, and returns whether it commits.
+    /// Returns whether a current key of the account has signed the leg at `index`.
+    fn is_signed(&self, deal: &Deal, signatures: &[LegSignature], index: u8) -> bool {
+        let account = deal.legs[usize::from(index)].account;
+        (signatures.iter())
+            .any(|entry| entry.leg_index == index && self.authorities.may_sign(account, entry.key))
+    }
+
+    fn execute_act(
+        &mut self,
+        holdings: &mut LedgerModel,
+        block: &Block,
+        (SignedDeal { signatures, deal }, action): (SignedDeal, RegistrarAction),
+        actual: Option<Outcome>,
+    ) -> bool {
+        let (id, authorities) = (deal.compute_id(), &self.authorities);
+        let officers =
+            (signatures.iter()).filter(|entry| authorities.is_delegate(REGISTRAR, entry.key));
+        if officers.count() < 2
+            || (!authorities.state.is_appointed && actual == Some(Outcome::WrongKey))
+            || authorities.state.committed_acts.contains(&id)
+            || !self.is_applicable(holdings, block, &deal)
+            || !authorities.is_applicable(holdings, block.height, action)
+        {
+            return false;
+        }
+        let locking = self.deals.values().find(|(deal, phases)| {
+            let receipt = iterate_transfers(deal)
+                .next()
+                .map(|(_, receipt, _)| receipt.id);
+            matches!(phases.last(), Some((_, Phase::Locked))) && receipt == action.get_receipt()
+        });
+        if let Some(deal) = locking.map(|(deal, _)| deal.clone()) {
+            self.set_phase(holdings, block.height, &deal, Phase::Unlocked);
+        }
+        self.authorities.apply_action(holdings, block, action);
+        self.authorities.state.is_appointed = true;
+        self.authorities.state.committed_acts.insert(id);
+        if !self.ended_ids.insert(id) {
+            self.repeated_id = Some(id);
+        }
+        true
+    }
+
+    /// Executes `extension` of `signer`, and returns whether it commits. It reads the `actual` outcome
+    /// only until it knows of the registrar's appointment.
     pub fn execute_extension(
+        &mut self,
+        holdings: &mut LedgerModel,
+        block: &Block,
+        (signer, extension): (AccountId, Extension),
+        actual: Option<Outcome>,
+    ) -> bool {
+        let delegates = &mut self.authorities.state.delegates;
+        match extension {
+            // Every block of protocol version 4 has this flag.
+            _ if !block.activates => false,
+            Extension::AddDelegate(delegate) => {
+                delegates.insert((signer, delegate.key));
+                true
+            }
+            Extension::RemoveDelegate(key) => delegates.remove(&(signer, key)),
+            Extension::SubmitDeal(signed)
+                if let Some(act) = signed.deal.legs[0].operations[0].decode_act() =>
+            {
+                self.execute_act(holdings, block, (signed, act.action), actual)
+            }
+            _ => self.execute_trade(holdings, block, signer, extension),
+        }
+    }
+
+    fn execute_trade(
         &mut self,
         holdings: &mut LedgerModel,
         block: &Block,
@@ -153,16 +228,19 @@ impl DealModel {
     ) -> bool {
         let height = block.height;
         match extension {
-            // Every block of protocol version 4 has this flag.
-            _ if !block.activates => return false,
             Extension::SubmitDeal(SignedDeal { signatures, deal }) => {
                 let first_unlocked = u8::from(self.get_phase(&deal) == Some(Phase::Locked));
-                let is_signed = |index| signatures.iter().any(|entry| entry.leg_index == index);
+                let is_signed = |index| self.is_signed(&deal, &signatures, index);
                 if !self.is_applicable(holdings, block, &deal)
                     || !(first_unlocked..deal.legs.len() as u8).all(is_signed)
                 {
                     return false;
                 }
+                let is_delegated = |entry: &&LegSignature| {
+                    let account = deal.legs[usize::from(entry.leg_index)].account;
+                    self.authorities.is_delegate(account, entry.key)
+                };
+                self.authorities.state.counts[0] += signatures.iter().filter(is_delegated).count();
                 self.set_phase(holdings, height, &deal, Phase::Committed);
                 for (_, receipt, to) in iterate_transfers(&deal) {
                     holdings.push_holding(
@@ -172,8 +250,9 @@ impl DealModel {
                     );
                 }
             }
-            Extension::LockDeal(SignedDeal { deal, .. }, seller) => {
+            Extension::LockDeal(SignedDeal { deal, signatures }, seller) => {
                 if !self.is_applicable(holdings, block, &deal)
+                    || !self.is_signed(&deal, &signatures, 0)
                     || self.get_phase(&deal) == Some(Phase::Locked)
                 {
                     return false;
@@ -189,9 +268,11 @@ impl DealModel {
                 );
             }
             Extension::WithdrawDeal(deal) => {
-                let get_version = |id: ReceiptId| Some(holdings.get_holding(id, height)?.version);
-                let is_outdated = iterate_transfers(&deal)
-                    .any(|(_, receipt, _)| get_version(receipt.id) > Some(receipt.version));
+                let is_outdated = iterate_transfers(&deal).any(|(_, receipt, _)| {
+                    (holdings.get_holding(receipt.id, height)).is_some_and(|holding| {
+                        holding.version > receipt.version || holding.is_void()
+                    })
+                });
                 let is_allowed = match self.get_phase(&deal) {
                     Some(Phase::Locked) => is_outdated || !deal.locking_accounts.contains(&signer),
                     Some(Phase::Withdrawn) => false,

@@ -19,6 +19,12 @@ pub struct Holding {
     pub version: u32,
 }
 
+impl Holding {
+    pub fn is_void(&self) -> bool {
+        (self.holder, self.pledgee) == (vidalia_types::LEDGER_ACCOUNT, None)
+    }
+}
+
 impl From<&Receipt> for Holding {
     fn from(receipt: &Receipt) -> Self {
         Self {

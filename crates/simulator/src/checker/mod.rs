@@ -1,5 +1,6 @@
 //! Checkers of the five promises. They see what operators send and serve, never their memory.
 
+mod authority_model;
 mod block_proofs;
 mod chain;
 mod commits;
@@ -43,6 +44,7 @@ use crate::{
     cost::{CostMeter, MeteredScheme},
     scheme::{InsecureScheme, observe_signing},
 };
+pub use authority_model::{AuthorityModel, REGISTRAR, REGISTRAR_DELAY_MS};
 
 pub(crate) struct Checker {
     pub registry_id: RegistryId,
@@ -175,6 +177,10 @@ impl Checker {
             self.chain.deals.remove_blocks_above(base);
             self.chain.model_height = self.chain.model_height.min(base);
         }
+    }
+
+    pub fn get_authorities(&self) -> &AuthorityModel {
+        &self.chain.deals.authorities
     }
 
     /// Returns the numbers of locks, expired locks, withdrawals and commits of deals.

@@ -93,6 +93,9 @@ pub(super) struct Writes {
     pub call_counts: CallCounts,
     /// All drafts so far.
     pub deals: Vec<vidalia_types::Deal>,
+    /// Those of the registrar.
+    pub acts: Vec<vidalia_types::Deal>,
+    pub next_appointment_ms: u64,
 }
 
 impl Writes {

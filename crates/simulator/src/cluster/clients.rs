@@ -58,7 +58,9 @@ impl Cluster<'_> {
     /// Returns an operation that is valid in the model's latest state, except for one in ten, and the
     /// receipt that it changes, or any for an issuance.
     fn choose_operation(&mut self) -> ((AccountId, Operation), ReceiptId) {
-        if let Some(choice) = self.choose_deal_operation() {
+        if let Some(choice) =
+            (self.choose_authority_operation()).or_else(|| self.choose_deal_operation())
+        {
             return choice;
         }
         let (model, rng) = (self.checker.get_model(), &mut self.rng);
@@ -85,6 +87,9 @@ impl Cluster<'_> {
                     terms: ByteString(vec![b'7'; rng.random_range(1..700)]),
                 };
                 (WAREHOUSE, Operation::Issue(Box::new(issuance)))
+            }
+            _ if holding.holder == vidalia_types::LEDGER_ACCOUNT => {
+                (to, Operation::Transfer { receipt, to })
             }
             (_, Some(vidalia_types::LEDGER_ACCOUNT)) => {
                 (holding.holder, Operation::Transfer { receipt, to })

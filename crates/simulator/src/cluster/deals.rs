@@ -7,7 +7,7 @@ use vidalia_types::{
     AccountId, Deal, Extension, Height, Leg, Operation, ReceiptId, SignedDeal, VersionedReceipt,
 };
 
-use super::{Cluster, image::TEST_STATE};
+use super::{Cluster, image::TEST_STATE, registrar::list_delegate_keys};
 
 /// Three requests in four name one of this many newest deals.
 const RECENT_DEAL_COUNT: usize = 3;
@@ -22,7 +22,8 @@ impl Cluster<'_> {
             version: holding.version + lock_version_count,
         };
         Leg {
-            account: holding.holder,
+            // No account has a receipt that the registrar holds.
+            account: holding.holder.min(AccountId(TEST_STATE.account_count - 1)),
             operations: vec![Operation::Transfer { receipt, to }],
         }
     }
@@ -75,13 +76,18 @@ impl Cluster<'_> {
             deal.legs.choose(&mut self.rng)?.account,
             self.rng.random_range(0..6),
         );
+        let is_delegated = self.scenario.has_registrar() && self.rng.random_ratio(1, 3);
+        let choose_key = |account| match list_delegate_keys() {
+            [key, _] if is_delegated && account == signer => key,
+            _ => derive_test_account_key(account),
+        };
         let sign_deal = |leg_count: usize| {
             let sign_leg = |leg: &Leg| {
                 sign_legs(
                     &self.checker.registry_id,
                     &deal,
                     leg.account,
-                    &derive_test_account_key(leg.account),
+                    &choose_key(leg.account),
                 )
             };
             SignedDeal {

@@ -18,6 +18,7 @@ mod membership;
 mod membership_change;
 mod network;
 mod reboots;
+mod registrar;
 mod resources;
 mod restart;
 mod run;
@@ -83,6 +84,8 @@ pub struct RunReport {
     pub combined_proof_count: u64,
     /// The locks, expired locks, withdrawals and commits of deals.
     pub deal_counts: [usize; 4],
+    /// The legs that delegates have signed, the holds, their lifts, their other ends, and the rekeys.
+    pub authority_counts: [usize; 5],
     /// The longest time from a request's creation to its acknowledgment, outages included.
     pub max_acknowledgment_ms: u64,
     /// The longest lag of a period to which promise 5 applied, at the slowest honest operator.
@@ -211,6 +214,7 @@ impl<'a> Cluster<'a> {
                 .is_some_and(|elapsed_ms| elapsed_ms < self.load_ms),
         )?;
         self.confirm_enough_members();
+        self.advance_appointment()?;
         self.advance_membership()
     }
 
@@ -378,6 +382,7 @@ impl<'a> Cluster<'a> {
             has_changed_members: self.has_changed_members(),
             trace_hash: self.trace.finish(),
             deal_counts: self.checker.count_deal_phases(),
+            authority_counts: self.checker.get_authorities().state.counts,
             event_count: self.queue.event_count,
             duration_ms: self.get_elapsed_ms().unwrap_or_default(),
             statuses: self.collect_statuses(),

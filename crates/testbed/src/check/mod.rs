@@ -1,5 +1,6 @@
 //! Checks the five promises against histories. It shares no code with the ledger.
 
+mod deals;
 mod freshness;
 mod model;
 mod order;
@@ -22,6 +23,7 @@ pub fn check_histories(histories: &[History]) -> Vec<Violation> {
     let mut violations = Violations::default();
     let writes = order::collect_writes(histories, &mut violations);
     model::check_receipts(histories, &writes, &mut violations);
+    deals::check_swaps(histories, &writes, &mut violations);
     roots::check_roots(histories, &mut violations);
     for history in histories {
         order::check_real_time_order(history, &mut violations);

@@ -4,7 +4,7 @@
 //! that a receipt can be in. Each observation, in execution order, must fit one of them.
 
 use rayon::slice::ParallelSliceMut;
-use vidalia_types::{Height, Outcome, ReceiptId};
+use vidalia_types::{Height, LEDGER_ACCOUNT, Outcome, ReceiptId};
 
 use super::violation::{Check, Violations};
 use crate::recording::{Change, History, ReceiptState, WriteRecord};
@@ -24,7 +24,13 @@ enum Event<'a> {
 /// Returns whether `reason` is a correct reason to reject `write` in `state`.
 fn is_rejection_correct(state: &ReceiptState, write: &WriteRecord, reason: Outcome) -> bool {
     let is_release = write.change == Change::Release;
+    let is_settlement = matches!(write.change, Change::Settle(_));
     match reason {
+        Outcome::Pledged if is_settlement => state.pledgee.is_some_and(|id| id != LEDGER_ACCOUNT),
+        // A settlement makes the lock itself if that is missing.
+        Outcome::VersionConflict if is_settlement && state.pledgee.is_none() => {
+            write.version != state.version.wrapping_add(1)
+        }
         Outcome::VersionConflict => write.version != state.version,
         Outcome::NotHolder => !is_release && write.signer != state.holder,
         Outcome::Pledged => !is_release && state.pledgee.is_some(),
@@ -52,8 +58,10 @@ fn apply_write(state: &ReceiptState, write: &WriteRecord) -> Option<ReceiptState
         Change::Transfer(to) => (to, None),
         Change::Pledge(to) => (state.holder, Some(to)),
         Change::Release => (state.holder, None),
+        Change::Swap { to, .. } | Change::Settle(to) => (to, None),
+        Change::Lock(_) => (state.holder, Some(LEDGER_ACCOUNT)),
     };
-    let version = state.version.checked_add(1)?;
+    let version = write.version.checked_add(write.change.count_versions())?;
     Some(ReceiptState {
         id: state.id,
         version,
@@ -90,6 +98,8 @@ impl<'a> Model<'a> {
             Event::Write(write, outcome) => {
                 let get_next_state = |state: &ReceiptState| match outcome {
                     Outcome::Committed => apply_write(state, write),
+                    // The other receipt may be the reason.
+                    _ if matches!(write.change, Change::Swap { .. }) => Some(*state),
                     _ => is_rejection_correct(state, write, outcome).then_some(*state),
                 };
                 self.states.extend(states.iter().filter_map(get_next_state));
@@ -126,7 +136,12 @@ pub(super) fn check_receipts(
     violations: &mut Violations,
 ) {
     let mut events: Vec<(EventKey, Event)> = Vec::new();
-    for write in writes {
+    let other_sides = Vec::from_iter(
+        writes
+            .iter()
+            .flat_map(|write| write.iterate_sides().skip(1)),
+    );
+    for write in writes.iter().chain(&other_sides) {
         match write.execution {
             Some(execution) => {
                 let key = (write.receipt, Some(execution.height), execution.index);
@@ -140,10 +155,7 @@ pub(super) fn check_receipts(
     }
     for history in histories {
         // Both follow every write of their height. A start state may be newer than a proof.
-        let proofs = (history.proofs.iter()).map(|proof| (&proof.receipt, proof.height));
-        let block_proofs =
-            (history.block_proofs.iter()).map(|proof| (&proof.receipt, proof.block.height));
-        for (state, height) in proofs.chain(block_proofs) {
+        for (state, height) in history.iterate_proved_states() {
             let key = (state.id, Some(height), u64::MAX - 1);
             events.push((key, Event::Proof(state, height)));
         }

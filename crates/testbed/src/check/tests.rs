@@ -380,3 +380,67 @@ fn check_mutated_history_files_without_panic() {
     }
     assert!(parsed_count > 50, "parsed_count {parsed_count}");
 }
+
+/// Returns the checks that fail if receipts 0 and 1 end as `states` after a swap with `outcome`.
+fn check_swap(outcome: Option<Outcome>, states: [(u32, u32); 2]) -> Vec<Check> {
+    let (mut history, id) = (create_history(), ReceiptId(1));
+    let (to, other) = (
+        AccountId(2),
+        vidalia_types::VersionedReceipt { id, version: 0 },
+    );
+    let mut swap = create_write(
+        1,
+        1,
+        0,
+        Change::Swap { to, other },
+        outcome.unwrap_or(Outcome::Committed),
+    );
+    swap.execution = swap.execution.filter(|_| outcome.is_some());
+    history.receipts.push(ReceiptState {
+        id,
+        ..create_state(0, 2, None)
+    });
+    (history.writes, history.block_proofs) = (vec![swap], Vec::new());
+    let proof = history.proofs[0];
+    history.proofs = Vec::from_iter(states.into_iter().zip(0..).map(|((version, holder), id)| {
+        let receipt = ReceiptState {
+            id: ReceiptId(id),
+            ..create_state(version, holder, None)
+        };
+        ProofRecord { receipt, ..proof }
+    }));
+    list_checks(&[history])
+}
+
+#[test]
+fn require_both_sides_of_a_swap_or_neither() {
+    let (both, neither, half) = ([(1, 2), (1, 1)], [(0, 1), (0, 2)], [(1, 2), (0, 2)]);
+    let (committed, rejected) = (Some(Outcome::Committed), Some(Outcome::Pledged));
+    for (outcome, states) in [
+        (None, both),
+        (None, neither),
+        (committed, both),
+        (rejected, neither),
+    ] {
+        assert_eq!(check_swap(outcome, states), []);
+    }
+    assert_eq!(check_swap(None, half), [Check::DealAtomicity]);
+    assert_eq!(check_swap(committed, neither), [Check::ProofModel]);
+    assert_eq!(check_swap(rejected, both), [Check::ProofModel]);
+}
+
+#[test]
+fn allow_only_the_settlement_of_a_locked_receipt() {
+    let mut history = create_history();
+    let [lock, transfer, settlement] =
+        [Change::Lock, Change::Transfer, Change::Settle].map(|build| build(AccountId(2)));
+    history.block_proofs.clear();
+    history.writes = vec![
+        create_write(1, 1, 0, lock, Outcome::Committed),
+        create_write(2, 1, 1, transfer, Outcome::Pledged),
+        create_write(3, 1, 1, settlement, Outcome::Committed),
+    ];
+    assert_eq!(list_checks(&[history.clone()]), []);
+    history.writes[1] = create_write(2, 1, 1, transfer, Outcome::Committed);
+    assert_eq!(list_checks(&[history]), [Check::WriteModel]);
+}

@@ -19,6 +19,8 @@ pub enum Check {
     RealTimeOrder,
     /// Outcomes, and the states that later loads start from, equal the model's.
     WriteModel,
+    /// No state has only one side of a swap.
+    DealAtomicity,
     EqualRoots,
     OneRootPerPeriod,
     /// Every checkpoint verifies under one group key.
@@ -35,7 +37,11 @@ pub enum Check {
 impl Check {
     pub(super) fn get_promise(self) -> u8 {
         match self {
-            Self::OneOutcome | Self::RequestValidity | Self::RealTimeOrder | Self::WriteModel => 1,
+            Self::OneOutcome
+            | Self::RequestValidity
+            | Self::RealTimeOrder
+            | Self::WriteModel
+            | Self::DealAtomicity => 1,
             Self::EqualRoots => 2,
             Self::OneRootPerPeriod => 3,
             Self::GroupSignature

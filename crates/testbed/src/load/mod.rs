@@ -3,6 +3,7 @@
 pub mod block_reads;
 pub mod clock;
 pub mod cold_job;
+mod deals;
 mod faults;
 mod leaders;
 mod observer;
@@ -174,7 +175,9 @@ async fn build_workload(
             let ids = workload.list_receipts();
             let states = fetch_initial_states(client, &ids).await?;
             if let Some(id) = ids.iter().find(|id| !states.contains_key(id)) {
-                bail!("the workload names receipt {id}, which is not an active receipt");
+                bail!(
+                    "the workload names receipt {id}, which is not an active receipt, or is locked"
+                );
             }
             workload.add_initial_versions(&states);
             (workload, states)
@@ -198,7 +201,8 @@ async fn build_workload(
     Ok((workload, states.into_values().collect()))
 }
 
-/// Returns the states of those receipts of `ids` that are active. They are unproved; a false one
+/// Returns the states of those receipts of `ids` that are active, and neither locked nor held.
+/// They are unproved; a false one
 /// shows as an unexpected outcome.
 async fn fetch_initial_states(client: &Client, ids: &[ReceiptId]) -> Result<InitialStates> {
     let mut states = InitialStates::with_capacity(ids.len());
@@ -213,7 +217,10 @@ async fn fetch_initial_states(client: &Client, ids: &[ReceiptId]) -> Result<Init
                 .context("cannot read the receipts")?
                 .into_iter()
                 .flatten();
-            let active = receipts.filter(|receipt| receipt.status == ReceiptStatus::Active);
+            let active = receipts.filter(|receipt| {
+                receipt.status == ReceiptStatus::Active
+                    && receipt.pledgee != Some(vidalia_types::LEDGER_ACCOUNT)
+            });
             states.extend(active.map(|receipt| (receipt.id, ReceiptState::from(&receipt))));
         }
     }

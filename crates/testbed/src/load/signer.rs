@@ -1,19 +1,17 @@
 //! Signs the writes of a workload, before the timed run where possible.
 
-use std::{collections::HashMap, time::Instant};
+use std::{collections::HashMap, ops::Range, time::Instant};
 
 use rayon::prelude::*;
 use vidalia_client::{SignedRequest, get_unix_ms};
 use vidalia_crypto::{SigningKey, derive_test_account_key};
 use vidalia_types::{
-    AccountId, Operation, PublicKey, RegistryId, RequestBody, Signer, VersionedReceipt,
+    AccountId, DAY_MS, PublicKey, RegistryId, RequestBody, Signer, VersionedReceipt,
     limits::{FORMAT_VERSION, MAX_EXPIRY_MS},
 };
 
-use crate::{
-    recording::Change,
-    workload::{Action, Expectation, StepIndex, Workload},
-};
+use super::deals::build_operation;
+use crate::workload::{Action, Expectation, StepIndex, Workload};
 
 /// Leaves a margin for clock skew below `MAX_EXPIRY_MS`.
 pub const MAX_LIFETIME_MS: u64 = MAX_EXPIRY_MS - 10_000;
@@ -24,6 +22,8 @@ pub struct WorkloadSigner<'a> {
     workload: &'a Workload,
     registry_id: RegistryId,
     lifetime_ms: u64,
+    /// The validity of every deal, so that a lock and its settlement name the same one.
+    deal_interval_ms: Range<u64>,
     keys: HashMap<AccountId, SigningKey>,
     /// The time of the last duplicate of each write that has one.
     duplicated_until_ms: HashMap<StepIndex, u32>,
@@ -39,16 +39,20 @@ impl<'a> WorkloadSigner<'a> {
         let mut duplicated_until_ms = HashMap::new();
         for step in &workload.steps {
             match step.action {
-                Action::Write(write) => signers.extend([write.signer]),
+                Action::Write(write) => {
+                    signers.extend([write.signer].into_iter().chain(write.change.get_party()))
+                }
                 Action::Duplicate(original) => duplicated_until_ms.extend([(original, step.at_ms)]),
                 Action::Prove { .. } => {}
             }
         }
+        let now_ms = get_unix_ms();
         let derive_key = |signer| (signer, derive_test_account_key(signer));
         Self {
             workload,
             registry_id,
             lifetime_ms,
+            deal_interval_ms: now_ms - MAX_EXPIRY_MS..now_ms + 7 * DAY_MS,
             keys: signers.into_par_iter().map(derive_key).collect(),
             duplicated_until_ms,
             presigned: Vec::new(),
@@ -71,11 +75,11 @@ impl<'a> WorkloadSigner<'a> {
             id: step.receipt,
             version: write.version,
         };
-        let operation = match write.change {
-            Change::Transfer(to) => Operation::Transfer { receipt, to },
-            Change::Pledge(to) => Operation::Pledge { receipt, to },
-            Change::Release => Operation::Release { receipt },
-        };
+        let operation = build_operation(
+            (write.signer, receipt, write.change),
+            (&self.registry_id, &self.deal_interval_ms),
+            |account| &self.keys[&account],
+        );
         let extension_ms = self
             .duplicated_until_ms
             .get(&index)

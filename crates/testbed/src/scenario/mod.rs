@@ -34,6 +34,9 @@ pub struct ScenarioArguments {
     /// Write the share of one of COUNT drivers. The fault file is the same for all.
     #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1")]
     partition: Partition,
+    /// Percentage of the writes that are swaps or locked sales.
+    #[arg(long, value_name = "P", default_value_t = 0, value_parser = value_parser!(u32).range(..=100))]
+    deal_percent: u32,
     /// For links of 200 Mbit/s: concentrate only a burst's excess, and send copies after 500 ms.
     #[arg(long)]
     degraded: bool,
@@ -68,6 +71,7 @@ pub fn write_scenario(arguments: &ScenarioArguments, output: Output) -> Result<(
         duration_ms,
         seed,
         partition,
+        deal_percent: arguments.deal_percent,
     };
     let faults = vidalia_simulator::draw_fault_file(seed, arguments.operators, duration_ms.into());
     write_json(&arguments.faults, &faults)?;

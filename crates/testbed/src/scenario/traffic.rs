@@ -60,6 +60,23 @@ fn generate_writes(options: GeneratorOptions, size: RegistrySize) -> Workload {
     generator.build_workload(&states)
 }
 
+/// Returns the fields of a line that describe `write`.
+fn format_write(write: crate::workload::Write) -> String {
+    let (name, to, other) = match write.change {
+        Change::Transfer(to) => ("transfer", to, None),
+        Change::Pledge(to) => ("pledge", to, None),
+        Change::Release => ("release", write.signer, None),
+        Change::Swap { to, other } => ("swap", to, Some(other.id)),
+        Change::Lock(to) => ("lock", to, None),
+        Change::Settle(to) => ("settle", to, None),
+    };
+    let other = other.map_or(String::new(), |id| format!(r#","other_receipt":{id}"#));
+    format!(
+        r#""op":"{name}","signer":{},"to":{to}{other}"#,
+        write.signer
+    )
+}
+
 pub fn write_workload(
     options: GeneratorOptions,
     size: RegistrySize,
@@ -103,15 +120,7 @@ pub fn write_workload(
             let operators = &burst_operators[(at_ms / BURST_CYCLE_MS) as usize];
             operator = *operators.choose(rng).expect("a burst has an operator");
         }
-        let (name, to) = match write.change {
-            Change::Transfer(to) => ("transfer", to),
-            Change::Pledge(to) => ("pledge", to),
-            Change::Release => ("release", write.signer),
-        };
-        let fields = format_args!(
-            r#""op":"{name}","receipt":{receipt},"signer":{},"to":{to}"#,
-            write.signer
-        );
+        let fields = format_args!(r#""receipt":{receipt},{}"#, format_write(write));
         write_line(Some(index), at_ms, operator, fields)?;
         let copy_count = rng.random_range(0..=MAX_COPY_COUNT) as usize;
         let offsets = rand::seq::index::sample(rng, operator_count as usize - 1, copy_count);
@@ -148,6 +157,7 @@ mod tests {
             duration_ms: 20_000,
             seed: 1,
             partition: "0/1".parse().unwrap(),
+            deal_percent: 0,
         };
         let size = RegistrySize {
             state: build_test_state(100_000, 100, None),

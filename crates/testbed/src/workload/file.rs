@@ -7,7 +7,7 @@ use std::{collections::HashMap, io::BufRead};
 
 use serde::Deserialize;
 use serde_json::Value;
-use vidalia_types::{AccountId, Outcome, ReceiptId};
+use vidalia_types::{AccountId, Outcome, ReceiptId, VersionedReceipt};
 
 use super::{Action, Dependency, Expectation, Step, StepIndex, Workload, Write, sort_distinct};
 use crate::recording::Change;
@@ -26,6 +26,9 @@ enum OperationName {
     Transfer,
     Pledge,
     Release,
+    Swap,
+    Lock,
+    Settle,
     Prove,
 }
 
@@ -47,6 +50,7 @@ struct Entry {
     receipt: Option<ReceiptId>,
     signer: Option<AccountId>,
     to: Option<AccountId>,
+    other_receipt: Option<ReceiptId>,
     operator: Option<u32>,
     after: Option<Vec<Value>>,
     /// Ignored for a proof.
@@ -189,10 +193,19 @@ impl Planner {
     ) -> Result<(ReceiptId, Action), String> {
         let receipt = require_field(entry.receipt, "receipt")?;
         let signer = require_field(entry.signer, "signer")?;
-        let change = match require_field(entry.op, "op")? {
+        let mut change = match require_field(entry.op, "op")? {
             OperationName::Transfer => Change::Transfer(require_field(entry.to, "to")?),
             OperationName::Pledge => Change::Pledge(require_field(entry.to, "to")?),
-            _ => Change::Release,
+            OperationName::Lock => Change::Lock(require_field(entry.to, "to")?),
+            OperationName::Settle => Change::Settle(require_field(entry.to, "to")?),
+            OperationName::Swap => Change::Swap {
+                to: require_field(entry.to, "to")?,
+                other: VersionedReceipt {
+                    id: require_field(entry.other_receipt, "other_receipt")?,
+                    version: 0,
+                },
+            },
+            OperationName::Release | OperationName::Prove => Change::Release,
         };
         let expected = match expected {
             Some(ExpectedName::Reject) => match require_field(entry.reason.as_ref(), "reason")? {
@@ -201,13 +214,23 @@ impl Planner {
                     Outcome::deserialize(reason).map_err(|error| error.to_string())?,
                 ),
             },
+            Some(ExpectedName::Race) if change.get_party().is_some() => {
+                return Err("a deal cannot be in a race".to_owned());
+            }
             Some(ExpectedName::Race) => {
                 let race = require_field(entry.race.clone(), "race")?;
                 Expectation::Race(*self.race_starts.entry(race).or_insert(index))
             }
             _ => Expectation::Outcome(Outcome::Committed),
         };
-        let version = self.assign_version(index, receipt, expected)?;
+        let version = self.assign_version(index, (receipt, change), expected)?;
+        if let Change::Swap { to, other } = change {
+            let version = self.assign_version(index, (other.id, change), expected)?;
+            change = Change::Swap {
+                to,
+                other: VersionedReceipt { version, ..other },
+            };
+        }
         Ok((
             receipt,
             Action::Write(Write {
@@ -222,7 +245,7 @@ impl Planner {
     fn assign_version(
         &mut self,
         index: StepIndex,
-        receipt: ReceiptId,
+        (receipt, change): (ReceiptId, Change),
         expected: Expectation,
     ) -> Result<u32, String> {
         let plan = self.receipts.entry(receipt).or_default();
@@ -242,7 +265,7 @@ impl Planner {
                 return Ok(write.version);
             }
             Expectation::Race(_) | Expectation::Outcome(Outcome::Committed) => {
-                plan.version += 1;
+                plan.version += change.count_versions();
                 let mut earlier = std::mem::replace(&mut plan.changes, vec![index]);
                 earlier.append(&mut plan.rejections);
                 earlier
@@ -391,6 +414,26 @@ mod tests {
             Action::Prove {
                 sweep_start: Some(12)
             }
+        );
+    }
+
+    #[test]
+    fn order_a_swap_after_the_writes_on_both_receipts() {
+        let lines = r#"{"id":0,"at_ms":0,"op":"lock","receipt":2,"signer":2,"to":3}
+            {"id":1,"at_ms":0,"op":"settle","receipt":2,"signer":2,"to":3}
+            {"id":2,"at_ms":0,"op":"swap","receipt":1,"signer":1,"to":3,"other_receipt":2}
+            {"id":3,"at_ms":0,"op":"transfer","receipt":2,"signer":1,"to":4}"#;
+        let workload = parse_workload(lines.as_bytes()).unwrap();
+        let writes = [2, 3].map(|index| workload.find_write(index).unwrap().1);
+        let (id, version, to) = (ReceiptId(2), 3, AccountId(3));
+        let other = VersionedReceipt { id, version };
+        assert_eq!(
+            (writes[0].change, writes[1].version),
+            (Change::Swap { to, other }, 4)
+        );
+        assert_eq!(
+            [2, 3].map(|index| list_predecessors(&workload, index)),
+            [[1], [2]]
         );
     }
 

@@ -7,7 +7,9 @@ use std::{collections::HashMap, ops::Range, str::FromStr};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use vidalia_types::{AccountId, Outcome, ReceiptId, TestState};
+use vidalia_types::{
+    AccountId, LEDGER_ACCOUNT, MAX_ACCOUNT_DEALS, Outcome, ReceiptId, TestState, VersionedReceipt,
+};
 
 use super::{
     Action, Dependency, Expectation, InitialStates, Step, StepIndex, Workload, Write, sort_distinct,
@@ -24,6 +26,8 @@ const MIN_REUSE_INTERVAL_MS: u32 = 2_000;
 /// In a registry with retired receipts, one draw of this many picks an old active one.
 const DRAWS_PER_OLD_RECEIPT: u32 = 10;
 const MAX_DRAW_COUNT: usize = 16;
+/// Most open locks of one account. The margin is for settlements that commit late.
+const MAX_LOCKS: usize = MAX_ACCOUNT_DEALS / 4;
 /// Operator `i` is in region `i mod REGION_COUNT`.
 const REGION_COUNT: u32 = 5;
 /// In each `BURST_CYCLE_MS`, half of the load goes to one region for `BURST_MS`.
@@ -60,6 +64,8 @@ pub struct GeneratorOptions {
     pub duration_ms: u32,
     pub seed: u64,
     pub partition: Partition,
+    /// The share of the writes on unpledged receipts that start a deal. At 0, nothing is drawn for it.
+    pub deal_percent: u32,
 }
 
 /// The size of a registry. No count is 0, and `count_recent_receipts` is positive.
@@ -108,12 +114,22 @@ pub fn draw_hot_index(rng: &mut ChaCha8Rng, count: u64) -> u64 {
     (u128::from(draw_rank(rng, count)) * SCATTER_FACTOR % u128::from(count)) as u64
 }
 
+/// A receipt after the writes so far.
+struct ReceiptPlan {
+    state: ReceiptState,
+    last_write: Option<StepIndex>,
+    remaining_count: u32,
+}
+
+type Plans = HashMap<ReceiptId, ReceiptPlan>;
+
 pub struct Generator {
     options: GeneratorOptions,
     size: RegistrySize,
     rng: ChaCha8Rng,
     /// The time and the receipt of each write.
     writes: Vec<(u32, ReceiptId)>,
+    lock_counts: HashMap<AccountId, usize>,
 }
 
 impl Generator {
@@ -141,6 +157,7 @@ impl Generator {
             size,
             rng,
             writes: Vec::new(),
+            lock_counts: HashMap::new(),
         };
         let mut free_at_ms = HashMap::new();
         for at_ms in times_ms {
@@ -233,34 +250,118 @@ impl Generator {
         }
     }
 
+    /// Draws a deal in place of a write on `receipt`, if the options and its state allow one. A swap
+    /// takes the receipt `next` as its other side.
+    fn draw_deal(
+        &mut self,
+        plans: &mut Plans,
+        receipt: ReceiptId,
+        next: Option<ReceiptId>,
+    ) -> Option<Write> {
+        if self.options.deal_percent == 0 {
+            return None;
+        }
+        let (state, is_deal) = (
+            plans[&receipt].state,
+            self.rng.random_ratio(self.options.deal_percent, 100),
+        );
+        let signer = state.holder;
+        let buyer = AccountId((signer.0 + 1) % self.size.state.account_count);
+        let lock_count = self.lock_counts.entry(signer).or_default();
+        let (change, holder, pledgee) = if state.pledgee == Some(LEDGER_ACCOUNT) {
+            *lock_count -= 1;
+            (Change::Settle(buyer), buyer, None)
+        } else if !is_deal || state.pledgee.is_some() {
+            return None;
+        } else if plans[&receipt].remaining_count > 0
+            && *lock_count < MAX_LOCKS
+            && self.rng.random()
+        {
+            *lock_count += 1;
+            (Change::Lock(buyer), signer, Some(LEDGER_ACCOUNT))
+        } else {
+            let other = &mut plans.get_mut(&next.filter(|next| *next != receipt)?)?.state;
+            let (to, id, version) = (
+                other.pledgee.is_none().then_some(other.holder)?,
+                other.id,
+                other.version,
+            );
+            (other.holder, other.version) = (signer, version + 1);
+            (
+                Change::Swap {
+                    to,
+                    other: VersionedReceipt { id, version },
+                },
+                to,
+                None,
+            )
+        };
+        let version = state.version + change.count_versions();
+        plans.get_mut(&receipt)?.state = ReceiptState {
+            version,
+            holder,
+            pledgee,
+            ..state
+        };
+        let (version, expected) = (state.version, Expectation::Outcome(Outcome::Committed));
+        Some(Write {
+            signer,
+            version,
+            change,
+            expected,
+        })
+    }
+
     /// Completes the writes from `states`, and leaves out those on receipts that `states` lacks.
     pub fn build_workload(mut self, states: &InitialStates) -> Workload {
-        let mut latest: HashMap<ReceiptId, (ReceiptState, Option<StepIndex>)> = states
-            .iter()
-            .map(|(id, state)| (*id, (*state, None)))
-            .collect();
+        let create_plan = |state: &ReceiptState| {
+            (
+                state.id,
+                ReceiptPlan {
+                    state: *state,
+                    last_write: None,
+                    remaining_count: 0,
+                },
+            )
+        };
+        let mut plans: Plans = states.values().map(create_plan).collect();
+        let mut writes = std::mem::take(&mut self.writes);
+        writes.retain(|(_, id)| {
+            plans
+                .get_mut(id)
+                .map(|plan| plan.remaining_count += 1)
+                .is_some()
+        });
         let (mut steps, mut dependencies, mut nonce_reads) = (Vec::new(), Vec::new(), Vec::new());
-        for (write_index, (at_ms, receipt)) in
-            std::mem::take(&mut self.writes).into_iter().enumerate()
-        {
-            let Some((state, last_write)) = latest.get_mut(&receipt) else {
-                continue;
-            };
+        let mut writes = writes.into_iter().enumerate().peekable();
+        while let Some((write_index, (at_ms, receipt))) = writes.next() {
             let index = steps.len() as StepIndex;
-            let action = Action::Write(self.draw_write(state));
+            let mut follow_last_write = |plans: &mut Plans, id| {
+                let plan = plans.get_mut(&id).expect("each write has a plan");
+                plan.remaining_count -= 1;
+                dependencies.extend(plan.last_write.replace(index).map(|earlier| Dependency {
+                    earlier,
+                    later: index,
+                    is_explicit: false,
+                }));
+            };
+            follow_last_write(&mut plans, receipt);
+            let next = writes.peek().map(|(_, (_, id))| *id);
+            let write = self
+                .draw_deal(&mut plans, receipt, next)
+                .unwrap_or_else(|| {
+                    self.draw_write(&mut plans.get_mut(&receipt).expect("it has a plan").state)
+                });
+            if let Change::Swap { other, .. } = write.change {
+                follow_last_write(&mut plans, other.id);
+                writes.next();
+            }
             steps.push(Step {
                 at_ms,
                 operator: self.draw_operator(at_ms),
                 receipt,
-                action,
+                action: Action::Write(write),
             });
-            if let Some(earlier) = last_write.replace(index) {
-                dependencies.push(Dependency {
-                    earlier,
-                    later: index,
-                    is_explicit: false,
-                });
-            }
             nonce_reads.extend((write_index % WRITES_PER_NONCE_READ == 0).then_some(index));
             if write_index % WRITES_PER_PROOF == 0 {
                 let action = Action::Prove { sweep_start: None };
@@ -303,6 +404,7 @@ mod tests {
         let options = GeneratorOptions {
             rate: 2_000,
             duration_ms: 10_000,
+            deal_percent: 0,
             seed,
             partition,
         };

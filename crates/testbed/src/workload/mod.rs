@@ -53,6 +53,19 @@ pub struct Step {
     pub action: Action,
 }
 
+impl Step {
+    fn iterate_receipts(&self) -> impl Iterator<Item = ReceiptId> {
+        let other = match self.action {
+            Action::Write(Write {
+                change: Change::Swap { other, .. },
+                ..
+            }) => Some(other.id),
+            _ => None,
+        };
+        [self.receipt].into_iter().chain(other)
+    }
+}
+
 /// Step `later` is not sent before step `earlier` has a final outcome.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Dependency {
@@ -105,7 +118,7 @@ impl Workload {
 
     /// Returns the distinct receipts, in ascending order.
     pub fn list_receipts(&self) -> Vec<ReceiptId> {
-        sort_distinct(self.steps.iter().map(|step| step.receipt).collect())
+        sort_distinct(self.steps.iter().flat_map(Step::iterate_receipts).collect())
     }
 
     /// Adds the initial version of its receipt to the version of each write.
@@ -115,6 +128,9 @@ impl Workload {
                 (&mut step.action, states.get(&step.receipt))
             {
                 write.version = write.version.saturating_add(state.version);
+                if let Change::Swap { other, .. } = &mut write.change {
+                    other.version = other.version.saturating_add(states[&other.id].version);
+                }
             }
         }
     }

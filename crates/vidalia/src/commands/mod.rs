@@ -62,7 +62,7 @@ enum Command {
     /// Transfer a receipt to another account
     Transfer(writes::RecipientArguments),
     /// Pledge a receipt to an account; it cannot move until that account releases it
-    Pledge(writes::RecipientArguments),
+    Pledge(writes::PledgeArguments),
     /// Release a pledge, as the pledgee
     Release(writes::PledgeeArguments),
     /// Take a pledged receipt, as the pledgee

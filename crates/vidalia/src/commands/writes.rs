@@ -15,7 +15,10 @@ use vidalia_system::{
     shutdown::listen_for_shutdown,
 };
 use vidalia_types::{AccountId, Acknowledgment, Operation, Outcome, ReceiptId, VersionedReceipt};
-use vidalia_workflows::reports::{BlockTime, WriteReport};
+use vidalia_workflows::{
+    bundle::build_reference,
+    reports::{BlockTime, WriteReport},
+};
 
 use super::{
     documents::files::check_state_proof,
@@ -47,6 +50,15 @@ pub struct RecipientArguments {
     block_proof: Option<PathBuf>,
 }
 
+#[derive(Debug, clap::Args)]
+pub struct PledgeArguments {
+    #[command(flatten)]
+    recipient: RecipientArguments,
+    /// The loan that the pledge secures, which titles and the feed show
+    #[arg(long, value_name = "TEXT")]
+    reference: Option<String>,
+}
+
 /// The files for the proofs of a written receipt.
 #[derive(Default)]
 struct ProofPaths {
@@ -76,18 +88,23 @@ pub async fn transfer_receipt(arguments: RecipientArguments, output: Output) -> 
     .await
 }
 
-pub async fn pledge_receipt(arguments: RecipientArguments, output: Output) -> CommandResult {
-    assign_receipt(arguments, output, |receipt, to| Operation::Pledge {
-        receipt,
-        to,
+pub async fn pledge_receipt(arguments: PledgeArguments, output: Output) -> CommandResult {
+    let reference = (arguments.reference.as_deref().map(build_reference)).transpose()?;
+    assign_receipt(arguments.recipient, output, |receipt, to| {
+        Vec::from_iter(
+            reference
+                .iter()
+                .cloned()
+                .chain([Operation::Pledge { receipt, to }]),
+        )
     })
     .await
 }
 
-async fn assign_receipt(
+async fn assign_receipt<T: Into<Vec<Operation>>>(
     arguments: RecipientArguments,
     output: Output,
-    build_operation: fn(VersionedReceipt, AccountId) -> Operation,
+    build_operation: impl Fn(VersionedReceipt, AccountId) -> T,
 ) -> CommandResult {
     let (checkpoint, block, to) = (arguments.proof, arguments.block_proof, arguments.to);
     if let Some((checkpoint, block)) = checkpoint.as_ref().zip(block.as_ref()) {
@@ -142,11 +159,11 @@ pub async fn cancel_receipt(arguments: WriteArguments, output: Output) -> Comman
     .await
 }
 
-async fn write_receipt(
+async fn write_receipt<T: Into<Vec<Operation>>>(
     arguments: WriteArguments,
     paths: ProofPaths,
     output: Output,
-    build_operation: impl Fn(VersionedReceipt) -> Operation,
+    build_operation: impl Fn(VersionedReceipt) -> T,
 ) -> CommandResult {
     let Session {
         client,

@@ -58,7 +58,11 @@ async fn hold_only_with_two_appointed_officers_until_the_dismissal() {
     let cluster = TestCluster::start().await;
     let workspace = &cluster.workspace;
     appoint_registrar(&cluster, "14d");
-    workspace.check_write(7, "pledge --receipt 7 --to 3", 0);
+    workspace.check_write(7, "pledge --receipt 7 --to 3 --reference L-17", 0);
+    assert_eq!(
+        workspace.check_read("title --receipt 7", 0)["changes"][0]["reference"],
+        "L-17"
+    );
     for act in [
         "void --receipt 7",
         "lift --receipt 7",

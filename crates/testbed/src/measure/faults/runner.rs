@@ -256,6 +256,7 @@ impl Runner {
     fn build_load_options(&self, plan: &RunPlan) -> LoadOptions {
         LoadOptions {
             source: WorkloadSource::Generated(GeneratorOptions {
+                deal_percent: 0,
                 rate: plan.rate,
                 duration_ms: plan.duration_ms as u32,
                 seed: self.seed,
