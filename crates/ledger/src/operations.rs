@@ -86,9 +86,9 @@ impl Tables {
         let definition = operation.get_definition();
         let (target, rule) = (definition.target.zip(definition.get_receipt_rule()))
             .ok_or(Outcome::InvalidOperation)?;
-        let role = match rule.role {
-            SignerRole::HoldingWarehouse if IS_DERIVED => SignerRole::Holder,
-            role => role,
+        let role = match IS_DERIVED && rule.role.is_holder() {
+            true => SignerRole::Holder,
+            false => rule.role,
         };
         let receipt = self.authorize_receipt(&target, signer, role)?;
         if let Some(recipient) = definition.recipient {
