@@ -6,5 +6,6 @@
 
 **Cause.** Only the command checks the URL, on the state before its submission.
 
-**Not fixed,** and not attempted. The ledger would have to refuse the second change, which makes the normalization of URLs part of execution. Another
-proposal corrects the mistake. `refuse_second_approval_of_one_api_url` is expected to fail.
+**Fix.** From protocol version 4 the ledger refuses the second change. It ignores case, trailing slashes and a default port, and uses no URL
+library, whose result could differ between releases. The command still compares parsed URLs, so only concurrent proposals with exotic spellings of
+one host, such as `127.1`, remain undetected. `refuse_second_approval_of_one_api_url` is the test.

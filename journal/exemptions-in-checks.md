@@ -20,7 +20,7 @@ Two show open bugs, which the checks now exempt, and one a fault of the schedule
 Another model reviewed these changes.
 
 - **2102994.** An operator was removed while offline, and all its peers had stopped, so it kept its share. This is
-  the open bug of `rejoin_without_identity_files_after_all_peers_were_replaced`. Like an isolated member, it now gets
+  the then open bug of `rejoin_without_identity_files_after_all_peers_were_replaced`. Like an isolated member, it now gets
   `peers.identity_files`, and must then erase the share.
 - **2104233.** A removed operator still reported the root of a block that a later restart declared lost. The checker now accepts
   exactly such a root, and only from an operator that knows of its removal. The reviewing model objected that this

@@ -35,3 +35,5 @@ At least two approvals are required, so every act is a deal and has one code pat
 ## Checks
 
 The ledger's second model has these rules, and runs seeded and mutated acts among deals, with changes of the appointment, snapshots and log application. `packages/end-to-end/test_deals.py` gives holds, a lift, a transfer of a pledged receipt, the voiding of a locked one and a rekey to the verifiers of release 0.2.0.
+
+Simulator seeds from 850,000,000 add delegates, an appointment and acts to the deals. Its model has no governance, so it accepts `wrong_key` for an act until one has committed.

@@ -8,7 +8,6 @@ gives a wrong answer. A reason without measurements is from reading.
 | Bug | Why it stays | Test |
 |---|---|---|
 | Many addresses together saturate the HTTP threads | A total rate would let the same addresses take all of it. Partial headers now hold a quarter of the memory, because the read buffer is 16 KiB. | `limit_calls_of_many_addresses_together` |
-| A holder of many truckloads can end a site's splits | The quota is overcommitted by design. A share for each holder is a new execution rule, and a holder can pass receipts to other accounts. | `split_after_one_holder_has_split_many_truckloads` |
 | Many accounts can get another's key rotation skipped | An attempt without the bound on key checks skipped none, but one round's block of 7,392 rotations then took 83 ms of its 100 ms instead of 14 ms. Rejected requests can carry several times as many keys for each byte. Any bound skips some rotation of a larger flood, and changing it is a new execution rule. The rotation can be sent again through another operator. | `execute_other_rotation_after_flood_from_many_accounts` |
 | `status`, `doctor` and `governance propose` of release 0.1.0 fail against an upgraded operator | A model that tested the operator's tools found it. A proposal must name its roster, which closed a security hole. The renamed status field would be code only for old programs, and these commands run beside the operator's own binary. | `keep_status_fields_of_release_0_1_0` |
 

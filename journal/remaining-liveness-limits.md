@@ -6,7 +6,6 @@ Fixes for three of them, and for a timeout that outlasts slow votes, were built 
 | Limit | Why it stays | Test |
 |---|---|---|
 | A newcomer with an empty disk misses the switch, and `f` members stop before it votes. The registry halts although the newcomer runs. | An empty disk does not show that it never voted. Leaving it out of the committee would change an execution rule. | `sign_with_newcomer_that_starts_after_the_switch_while_one_member_is_down` |
-| A member was offline while all its peers were replaced, and they have stopped. It needs `peers.identity_files`. | It accepts only keys that it knows. A stranger would have to prove its membership under the group key in the handshake, which lets anyone cause pairings, and was not built. | `rejoin_without_identity_files_after_all_peers_were_replaced`, `erase_share_after_a_removal_together_with_all_peers` |
 | A faulty leader omits a lane for 5.6 s or more. | The 4 s of queueing and the 5 s for reports keep saturated honest leaders from being replaced. | `complain_about_every_omission_within_the_deadline_of_a_period` |
 | An owner loses its log while only a faulty peer holds its last batch. It signs that sequence again, and its lane is closed. | No honest member knows the batch, and a lane cannot skip a sequence without a new format. | `keep_lane_open_after_a_wipe_if_only_a_faulty_peer_has_the_last_batch` |
 

@@ -25,10 +25,10 @@ version. A holder that never runs again still takes its only copy with it.
 were expected failures, and pass with the same steps. On five processes, three members served the blocks 3 s after a holder
 that had been removed while offline was started; without the fix they still answered 404 after 25 s.
 
-## Open
+## Later findings
 
 A model that attacked this fix found three cases. [Blocks below a pruned range](history-below-pruned-blocks.md) and
 [block signatures](handover-omits-block-signatures.md) have their own files.
 
-The holder's state ends at its removal, so it knows no later member, and those do not accept its connections. It keeps its restriction,
-so nobody is told to delete its data. No fix was built; `finish_handover_once_members_of_a_later_change_keep_the_history` is expected to fail.
+The holder's state ends at its removal, so it knew no later member, and those did not accept its connections. It now probes for the newest committee
+until its handover ends, and [the state names it](members-forget-removed-operator.md) to later members. `finish_handover_once_members_of_a_later_change_keep_the_history` is the test.

@@ -365,7 +365,24 @@ impl Governance {
             .expect("is_switch_ready requires an agreement");
         let public = self.decode_blob(&report);
         self.rules.parameters = self.scheduled_rules.parameters;
+        let keeps_former_members = self.rules.has_version(ProtocolVersion::V4);
         let state = self.edit_state();
+        if keeps_former_members {
+            let (members, former) = (
+                state.committee.members.iter(),
+                Arc::make_mut(&mut state.former_members),
+            );
+            former.extend(
+                members
+                    .filter(|member| ceremony.committee.find_index(member.id).is_none())
+                    .cloned(),
+            );
+            former.drain(
+                ..former
+                    .len()
+                    .saturating_sub(vidalia_types::limits::MAX_OPERATORS),
+            );
+        }
         state.leaders.start_epoch(&ceremony, block.proposer);
         state.committee = ceremony.committee.clone();
         state.epoch_started_ms = block.timestamp_ms;

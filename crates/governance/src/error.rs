@@ -60,6 +60,8 @@ pub enum GovernanceError {
     UnknownOperator(OperatorId),
     #[error("the id or a key of operator {0} is or was in use")]
     Reused(OperatorId),
+    #[error("operators {0} and {1} would have the same API URL")]
+    RepeatedUrl(OperatorId, OperatorId),
     #[error("the change needs protocol version {0}, which is not active")]
     InactiveVersion(ProtocolVersion),
     #[error("expected the protocol version after {current}, got {actual}")]

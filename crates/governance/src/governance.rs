@@ -89,6 +89,9 @@ pub(crate) struct State {
     /// Encoded separately, because the encoding of the fields above is that of version 1.
     #[borsh(skip)]
     pub extension: StateExtension,
+    /// From protocol version 4, the last members that have left, oldest first. They are the last leaf.
+    #[borsh(skip)]
+    pub former_members: Arc<Vec<OperatorIdentity>>,
 }
 
 impl State {
@@ -145,6 +148,10 @@ pub struct Governance {
 }
 
 impl Governance {
+    pub fn get_former_members(&self) -> &[OperatorIdentity] {
+        &self.state.former_members
+    }
+
     /// Validates `genesis` and returns the state at height 0, in which key generation has started.
     pub fn from_genesis(genesis: &Genesis) -> Result<Self, GenesisError> {
         let roster = build_genesis_roster(genesis)?;
@@ -164,6 +171,7 @@ impl Governance {
             operators: BTreeMap::new(),
             proposals: Vec::new(),
             extension: StateExtension::default(),
+            former_members: Arc::default(),
         };
         state.update_operators();
         state.start_ceremony(0);

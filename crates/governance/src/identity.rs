@@ -128,3 +128,16 @@ impl IdentityDocument {
         verify_identity_signature(&self.identity, &signature).map(|()| signature)
     }
 }
+
+/// Returns `api_url` in lower case, without trailing slashes and a default port. Execution uses no URL
+/// library, because its result must never change.
+pub(crate) fn normalize_url(api_url: &str) -> String {
+    let url = api_url.trim_end_matches('/').to_ascii_lowercase();
+    let Some((scheme, rest)) = url.split_once("://") else {
+        return url;
+    };
+    let (authority, path) = rest.split_once('/').unwrap_or((rest, ""));
+    let default_port = if scheme == "https" { ":443" } else { ":80" };
+    let host = authority.strip_suffix(default_port).unwrap_or(authority);
+    format!("{scheme}://{host}/{path}")
+}

@@ -1,5 +1,6 @@
 //! The governance state as Merkle leaves: the state itself, then the byte strings that it refers
-//! to, in the order of their leaf hashes. A change therefore never rehashes a dealing.
+//! to, in the order of their leaf hashes, and then any former members. A change therefore never
+//! rehashes a dealing, and the proof of the committee has no former member.
 //!
 //! The first byte of the first leaf is the oldest protocol version that can decode it.
 
@@ -70,6 +71,11 @@ impl Governance {
         ))
     }
 
+    fn encode_former_members(&self) -> Option<Vec<u8>> {
+        let members = &self.state.former_members;
+        (!members.is_empty()).then(|| encode(members))
+    }
+
     /// Returns `hash_leaf` of each of `to_leaves`. The result is cached until the next change.
     pub fn get_leaf_hashes(&self) -> Vec<Hash> {
         let compute_hashes = || {
@@ -77,6 +83,7 @@ impl Governance {
             [state_hash]
                 .into_iter()
                 .chain(self.state.collect_references())
+                .chain(self.encode_former_members().map(|leaf| hash_leaf(&leaf)))
                 .collect()
         };
         self.leaf_hashes.get_or_init(compute_hashes).clone()
@@ -91,6 +98,7 @@ impl Governance {
         [self.encode_first_leaf()]
             .into_iter()
             .chain(blobs)
+            .chain(self.encode_former_members())
             .collect()
     }
 
@@ -113,15 +121,21 @@ impl Governance {
                 decode(bytes)?
             };
         state.extension = extension;
-        let blobs: Vec<(Hash, Arc<[u8]>)> = leaves[1..]
+        let (references, mut leaves) = (state.collect_references(), &leaves[1..]);
+        if leaves.len() > references.len()
+            && format >= ProtocolVersion::V4
+            && let Some(last) = leaves.split_off_last()
+        {
+            let members = decode(last.as_ref())
+                .ok()
+                .filter(|members: &Vec<_>| !members.is_empty());
+            state.former_members = Arc::new(members.ok_or(LeavesError::References)?);
+        }
+        let blobs: Vec<(Hash, Arc<[u8]>)> = leaves
             .iter()
             .map(|leaf| (hash_leaf(leaf.as_ref()), leaf.as_ref().into()))
             .collect();
-        if !blobs
-            .iter()
-            .map(|(hash, _)| *hash)
-            .eq(state.collect_references())
-        {
+        if !blobs.iter().map(|(hash, _)| *hash).eq(references) {
             return Err(LeavesError::References);
         }
         let governance = Self {

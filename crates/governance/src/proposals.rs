@@ -3,7 +3,10 @@
 //! The signatures and proofs of possession of added operators are verified only by the approval
 //! that completes the quorum, so a minority cannot make execution verify any.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use vidalia_types::{Hash, OperatorId, Outcome, ProtocolVersion, encode};
 
@@ -11,7 +14,7 @@ use crate::{
     Change, Governance, GovernanceError, Proposal, SiteTable,
     error::check_length,
     governance::Expense,
-    identity::{check_addresses, check_text},
+    identity::{check_addresses, check_text, normalize_url},
     proposal_state::{ProposalState, ProposalStatus},
     roster::set_addresses,
 };
@@ -126,10 +129,51 @@ impl Governance {
             .ok_or(GovernanceError::Removed(proposer))
     }
 
+    /// Refuses a second operator with one API URL, whose answers clients would count twice.
+    fn check_unique_urls(&self, change: &Change) -> Result<(), GovernanceError> {
+        let (others, new): (Vec<_>, Vec<_>) = match change {
+            Change::Address {
+                operator, api_url, ..
+            } => (
+                (self
+                    .state
+                    .iterate_identities()
+                    .filter(|other| other.id != *operator))
+                .collect(),
+                vec![(*operator, api_url)],
+            ),
+            Change::Membership { added, removed } => (
+                (self
+                    .state
+                    .roster
+                    .members
+                    .iter()
+                    .filter(|other| !removed.contains(&other.id)))
+                .collect(),
+                added.iter().map(|new| (new.id, &new.api_url)).collect(),
+            ),
+            _ => return Ok(()),
+        };
+        let mut urls = BTreeMap::from_iter(
+            others
+                .iter()
+                .map(|other| (normalize_url(&other.api_url), other.id)),
+        );
+        new.into_iter().try_for_each(|(id, url)| {
+            let other = urls
+                .insert(normalize_url(url), id)
+                .filter(|other| *other != id);
+            other.map_or(Ok(()), |other| Err(GovernanceError::RepeatedUrl(id, other)))
+        })
+    }
+
     fn check_change(&self, change: &Change) -> Result<(), GovernanceError> {
         let required = change.get_first_version();
         if !self.rules.has_version(required) {
             return Err(GovernanceError::InactiveVersion(required));
+        }
+        if self.rules.has_version(ProtocolVersion::V4) {
+            self.check_unique_urls(change)?;
         }
         match change {
             Change::Membership { added, removed } => {

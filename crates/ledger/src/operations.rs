@@ -150,17 +150,12 @@ impl Tables {
         let active = self.active.edit_counts(receipt.site);
         active.retire_receipt(self.splits.is_part(&receipt));
         active.part_count += quantities.len() as u64;
-        self.check_receipt_limits(receipt.site, true)?;
         let issue = self.splits.add_parts(&receipt, quantities.len());
-        if self.rules.has_version(ProtocolVersion::V2) {
-            let min_quantity = quantities.iter().copied().fold(u64::MAX, u64::min);
-            check_split_limits(
-                self.sites.get_site(receipt.site)?,
-                issue,
-                min_quantity,
-                receipt.unit,
-            )?;
-        }
+        let min_quantity = quantities.iter().copied().fold(u64::MAX, u64::min);
+        let site = self.sites.get_site(receipt.site)?;
+        let part_divisor =
+            check_split_limits(&self.rules, site, issue, (min_quantity, receipt.unit))?;
+        self.check_receipt_limits(receipt.site, part_divisor)?;
         for &quantity in quantities {
             let part = receipt.build_part(self.get_next_receipt_id(), quantity);
             self.receipts
@@ -193,7 +188,7 @@ impl Tables {
         };
         self.sites.add_receipts(issuance.site, 1)?;
         self.active.edit_counts(issuance.site).issued_count += 1;
-        self.check_receipt_limits(issuance.site, false)?;
+        self.check_receipt_limits(issuance.site, 1)?;
         let site = self.sites.edit_site(issuance.site)?;
         add_outstanding(site, &receipt)?;
         site.next_serial += 1;

@@ -6,13 +6,17 @@ use std::{collections::BTreeMap, ops::Range};
 
 use vidalia_merkle::CHUNK_LENGTH;
 use vidalia_types::{
-    Mass, Outcome, Receipt, ReceiptId, ReceiptStatus, Site, Unit, limits::MAX_SPLIT_PARTS,
+    Mass, Outcome, ProtocolVersion, Receipt, ReceiptId, ReceiptStatus, Rules, Site, Unit,
+    limits::MAX_SPLIT_PARTS,
 };
 
 use crate::{error::require, records::ReceiptTree, retired::Summaries};
 
 /// Number of parts of one issue that may have any quantity.
 const UNRESTRICTED_PART_COUNT: u64 = MAX_SPLIT_PARTS as u64;
+/// From protocol version 4, half of what parts may take of a site's limits is reserved for this many
+/// parts of each issue, and for parts that `MIN_PART_CAPACITY_FACTOR` allows.
+const RESERVED_PART_COUNT: u64 = 4;
 /// A later part is large enough if this many of it make up the issued quantity.
 const MIN_PART_DIVISOR: u64 = 32;
 /// It is also large enough at this multiple of the site's capacity for each receipt of its quota.
@@ -131,24 +135,33 @@ impl SplitIndex {
     }
 }
 
-/// Checks a split whose smallest part has `min_quantity` in `unit`. `issue` includes its parts,
-/// which fit the quota of `site`.
+/// Checks a split whose smallest part has `min_quantity` in `unit`, and returns the divisor of the
+/// limits of `site` for its parts. `issue` includes them.
 pub(crate) fn check_split_limits(
+    rules: &Rules,
     site: &Site,
     issue: SplitIssue,
-    min_quantity: u64,
-    unit: Unit,
-) -> Result<(), Outcome> {
-    let quota = site.limits.receipt_quota;
+    (min_quantity, unit): (u64, Unit),
+) -> Result<u64, Outcome> {
+    if !rules.has_version(ProtocolVersion::V2) {
+        return Ok(1);
+    }
     let capacity_grams = u128::from(site.limits.capacity_tonnes) * GRAMS_PER_TONNE;
-    let min_grams = u64::try_from(MIN_PART_CAPACITY_FACTOR * capacity_grams / u128::from(quota));
+    let min_grams =
+        (MIN_PART_CAPACITY_FACTOR * capacity_grams).checked_div(site.limits.receipt_quota.into());
+    let is_heavy = min_grams
+        .and_then(|grams| u64::try_from(grams).ok())
+        .is_some_and(|grams| {
+            Mass::from_quantity(min_quantity, unit) >= Mass::from_quantity(grams, Unit::Gram)
+        });
     require(
         issue.part_count <= UNRESTRICTED_PART_COUNT
             || min_quantity >= issue.issued_quantity / MIN_PART_DIVISOR
-            || min_grams.is_ok_and(|min_grams| {
-                Mass::from_quantity(min_quantity, unit)
-                    >= Mass::from_quantity(min_grams, Unit::Gram)
-            }),
+            || is_heavy,
         Outcome::QuotaExceeded,
-    )
+    )?;
+    let may_use_reserve = is_heavy
+        || issue.part_count <= RESERVED_PART_COUNT
+        || !rules.has_version(ProtocolVersion::V4);
+    Ok(if may_use_reserve { 2 } else { 4 })
 }

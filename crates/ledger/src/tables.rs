@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use vidalia_merkle::{LogTree, RecordTree, hash_leaves};
 use vidalia_types::{
-    Account, AccountId, Genesis, LEDGER_ACCOUNT, Outcome, Parameters, ProtocolVersion, PublicKey,
-    Receipt, ReceiptId, Rules, Site, SiteId, Terms, encode, limits::MAX_SITES,
+    Account, AccountId, Genesis, LEDGER_ACCOUNT, Outcome, Parameters, PublicKey, Receipt,
+    ReceiptId, Rules, Site, SiteId, Terms, encode, limits::MAX_SITES,
 };
 
 use crate::{
@@ -87,15 +87,17 @@ impl Tables {
         }
     }
 
-    /// Checks the quota and the lifetime limit of site `id` after an issue or a split. After a
-    /// split, the parts must leave half of what issued receipts have not used of each.
-    pub(crate) fn check_receipt_limits(&self, id: SiteId, is_split: bool) -> Result<(), Outcome> {
+    /// Checks the quota and the lifetime limit of site `id` after an issue or a split. Its parts may
+    /// take one in `part_divisor` of what issued receipts have not used of each.
+    pub(crate) fn check_receipt_limits(
+        &self,
+        id: SiteId,
+        part_divisor: u64,
+    ) -> Result<(), Outcome> {
         let (site, active) = (self.sites.get_site(id)?, self.active.get_counts(id));
-        let (mut active_count, mut receipt_count) = (active.get_total(), site.receipt_count);
-        if is_split && self.rules.has_version(ProtocolVersion::V2) {
-            active_count += active.part_count;
-            receipt_count += site.receipt_count - site.next_serial;
-        }
+        let active_count = active.get_total() + (part_divisor - 1) * active.part_count;
+        let receipt_count =
+            site.receipt_count + (part_divisor - 1) * (site.receipt_count - site.next_serial);
         require(
             active_count <= site.limits.receipt_quota
                 && is_within_lifetime_limit(

@@ -19,7 +19,7 @@ use tokio::sync::watch;
 use vidalia_replica::{
     Action, Completion, Core, FatalError, Frontend, Input, Message, PeerDirectory,
 };
-use vidalia_types::{Channel, OperatorIdentity};
+use vidalia_types::{Channel, OperatorIdentity, decode, encode};
 
 use crate::{
     NodeError,
@@ -119,7 +119,14 @@ impl<C: Core> Driver<C> {
             let message_inputs = messages
                 .drain(..)
                 .map(|(from, message)| Input::Message { from, message });
-            for input in self.inputs.drain_items().chain(message_inputs) {
+            let introduction = (self.transport.take_introduction())
+                .and_then(|bytes| decode(&bytes).ok().map(Input::Introduction));
+            for input in self
+                .inputs
+                .drain_items()
+                .chain(message_inputs)
+                .chain(introduction)
+            {
                 if let Some(trace) = &mut self.stage_trace {
                     trace.record_input(now.monotonic_ms, &input);
                 }
@@ -150,6 +157,7 @@ impl<C: Core> Driver<C> {
                 }
                 Action::Run(job) => self.jobs.submit_job(job),
                 Action::SetPeers(peers) => self.transport.set_peers(build_peer_table(peers)),
+                Action::SetIntroduction(proof) => self.transport.set_introduction(&encode(&proof)),
                 Action::Throttle { peer, duration_ms } => self
                     .transport
                     .pause_lane(peer, Duration::from_millis(duration_ms)),

@@ -10,6 +10,7 @@ use vidalia_storage::{ArchiveStore, FileSystem, StorageError, StorageResult};
 use vidalia_sync::catch_up::CatchUpLimits;
 use vidalia_types::{
     BlsPublicKey, Checkpoint, Genesis, Height, Job, Now, OperatorId, OperatorIdentity, Recipient,
+    signed_history::CommitteeProof,
 };
 
 use crate::{
@@ -87,6 +88,8 @@ pub enum Input {
         from: OperatorId,
         message: Message,
     },
+    /// What an unauthenticated sender has passed to `Action::SetIntroduction`, or any other proof.
+    Introduction(Box<CommitteeProof>),
     Submit(Submission),
     Completion(Completion),
     /// A client waits for the signature of this block.
@@ -105,6 +108,8 @@ pub enum Action {
     Run(Job<Completion>),
     /// Replaces the operators with which the driver communicates; may include this one.
     SetPeers(PeerDirectory),
+    /// Sets the proof that the driver sends to each peer which refuses this operator's key.
+    SetIntroduction(Box<CommitteeProof>),
     /// Stops reading `Channel::Lane` from `peer` for `duration_ms`.
     Throttle {
         peer: OperatorId,

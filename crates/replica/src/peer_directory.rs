@@ -87,7 +87,8 @@ impl PeerDirectory {
         };
         let peers = (later.into_iter().flat_map(|later| later.peers.clone()))
             .chain(governance.get_peers())
-            .chain(self.configured.iter().cloned());
+            .chain(self.configured.iter().cloned())
+            .chain(governance.get_former_members().iter().cloned());
         self.merge_peers(peers, is_retired)
     }
 }

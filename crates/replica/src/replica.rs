@@ -520,6 +520,10 @@ impl Core for Replica {
                 self.handle_time_message(reading, from, message)
             }
             (Input::Message { from, message }, _) => self.handle_message(now, from, message),
+            (Input::Introduction(proof), _) => {
+                let message = vidalia_sync::ProbeMessage::Committee(proof);
+                (self.host).handle_probe_message(now, self.host.local.id, message)
+            }
             (Input::Completion(completion), _) => self.handle_completion(now, completion.0)?,
             (Input::Submit(submission), State::Running(running)) => {
                 running.handle_submission(&submission)
@@ -540,7 +544,7 @@ impl Core for Replica {
         let now = self.clock.get_origin().correct_reading(reading);
         self.deadline_ms = now.monotonic_ms + POLL_INTERVAL_MS;
         (self.host.probe).expire_reports(&mut self.host.guard, now.monotonic_ms);
-        if !matches!(&self.state, State::Running(running) if running.is_retired(&self.host)) {
+        if !matches!(&self.state, State::Running(running) if running.has_left(&self.host)) {
             self.host.poll_probe(now);
         }
         self.poll_witness(now);

@@ -318,7 +318,6 @@ fn fetch_history_of_sole_holder_that_was_offline_during_its_removal() -> Result<
 }
 
 #[test]
-#[should_panic(expected = "known issue: a handover ignores later members")]
 fn finish_handover_once_members_of_a_later_change_keep_the_history() {
     let scenario = Scenario::new(0, Setup::new(5));
     let (mut cluster, holder) = (Cluster::open(&scenario).unwrap(), OperatorId(4));
@@ -352,10 +351,7 @@ fn finish_handover_once_members_of_a_later_change_keep_the_history() {
         .run_until(120_000, |cluster| has_history(cluster))
         .unwrap();
     cluster.run_for(60_000).unwrap();
-    assert!(
-        !is_pending(&cluster),
-        "known issue: a handover ignores later members"
-    );
+    assert!(!is_pending(&cluster));
 }
 
 /// Restarts `operators` with `prune_history`.
@@ -444,7 +440,6 @@ fn keep_block_signature_whose_holders_are_removed() -> Result<(), Violation> {
 }
 
 #[test]
-#[should_panic(expected = "known issue: only committee.public has the former operators")]
 fn accept_removed_operator_after_a_loss_of_the_committee_file() {
     let scenario = Scenario::new(0, Setup::new(4));
     let (mut cluster, member) = (Cluster::open(&scenario).unwrap(), OperatorId(0));
@@ -468,10 +463,7 @@ fn accept_removed_operator_after_a_loss_of_the_committee_file() {
         .unwrap();
     cluster.start_operator(member).unwrap();
     cluster.run_for(30_000).unwrap();
-    assert!(
-        cluster.list_peers(member).unwrap().is_superset(&changed),
-        "known issue: only committee.public has the former operators"
-    );
+    assert!(cluster.list_peers(member).unwrap().is_superset(&changed));
 }
 
 /// Removes operator 4, while operator 0 has two gaps and `filter` delays its backfill.

@@ -25,6 +25,8 @@ const RESEND_INTERVAL_MS: u64 = 250;
 const REPLIES_PER_SECOND: u64 = 20;
 /// A proof has the whole first governance leaf, so each peer gets one in this time.
 const SECONDS_PER_PROOF: usize = 2;
+/// Most checks of proofs that this operator has not requested.
+const INTRODUCTIONS_PER_SECOND: u64 = 10;
 
 /// Only the process that has sent a request knows `process_id`, so no earlier reply has it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -84,6 +86,7 @@ pub struct AncestryProbe {
     next_send_ms: u64,
     reply_limiter: RateLimiter<OperatorId>,
     proof_limiter: RateLimiter<OperatorId>,
+    introduction_limiter: RateLimiter<()>,
     rng: ChaCha12Rng,
 }
 
@@ -106,6 +109,10 @@ impl AncestryProbe {
             next_send_ms: 0,
             reply_limiter: RateLimiter::new(REPLIES_PER_SECOND, REPLIES_PER_SECOND),
             proof_limiter: RateLimiter::new(1, 1),
+            introduction_limiter: RateLimiter::new(
+                INTRODUCTIONS_PER_SECOND,
+                INTRODUCTIONS_PER_SECOND,
+            ),
             rng,
         }
     }
@@ -254,8 +261,12 @@ impl AncestryProbe {
                     .then_some(ProbeAction::ProveCommittee)
             }
             ProbeMessage::Committee(proof) => {
-                let index = self.awaited_provers.iter().position(|peer| *peer == from)?;
-                self.awaited_provers.remove(index);
+                match self.awaited_provers.iter().position(|peer| *peer == from) {
+                    Some(index) => _ = self.awaited_provers.remove(index),
+                    // Only an operator that commits nothing needs an introduction.
+                    None if self.recent_block_ms.is_some() => return None,
+                    None => (self.introduction_limiter.try_take(now_ms, (), 1)).then_some(())?,
+                }
                 let committee = verify_committee(self.verifier.as_ref()?, &proof)
                     .filter(|committee| committee.epoch > self.committee.epoch)?;
                 self.set_committee(guard, &committee, None);

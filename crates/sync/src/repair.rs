@@ -210,8 +210,15 @@ impl RepairClient {
         self.is_pruning || matches!(self.handover, HistoryHandover::Finished)
     }
 
-    /// Replaces `poll_actions` once this operator has been removed.
-    pub fn poll_handover(&mut self, now: Now) -> Vec<Action> {
+    /// Replaces `poll_actions` once this operator has been removed. Its state ends there, so it asks
+    /// the members of `newest` if that committee is later.
+    pub fn poll_handover(&mut self, now: Now, newest: &Committee) -> Vec<Action> {
+        if let Some(sources) = &mut self.sources
+            && sources.committee.epoch < newest.epoch
+        {
+            sources.committee = Arc::new(newest.clone());
+            self.worker.fetcher.set_committee(newest, self.operator);
+        }
         if let Some(sources) = &self.sources
             && !self.is_handover_finished()
         {

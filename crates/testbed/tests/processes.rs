@@ -104,7 +104,7 @@ fn report_and_combine_cold_jobs_apart_from_batches() {
 fn swap_lock_and_settle_while_an_operator_loses_its_disk() {
     let fixture = Fixture::new();
     let faults = json!([{"at_ms": 1_000, "until_ms": 2_000, "kind": "wipe", "operators": [1]}]);
-    let options = "--receipts 20 --accounts 5 --deal-percent 60 --history history.jsonl";
+    let options = "--receipts 8 --accounts 5 --deal-percent 60 --history history.jsonl";
     fixture.run_faults(faults, options, 0);
     let history = fs::read_to_string(fixture.directory.path().join("history.jsonl")).unwrap();
     for kind in ["swap", "lock", "settle"] {

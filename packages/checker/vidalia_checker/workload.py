@@ -28,7 +28,9 @@ DAY_MS = 86_400_000
 
 
 class ReceiptWorkload:
-    def __init__(self, client: Client, initial_proof: Json, end_ms: int, deal_fraction: float) -> None:
+    def __init__(
+        self, client: Client, initial_proof: Json, end_ms: int, deal_fraction: float
+    ) -> None:
         self.deal_fraction = deal_fraction
         self.client = client
         self.transport = client.transport
@@ -94,7 +96,10 @@ class ReceiptWorkload:
             [
                 (replace(write, signer=other_account), None),
                 (replace(write, version=write.version ^ 1), None),
-                (replace(write, operation=operation, signer=self.state.holder, confirmer=None), None),
+                (
+                    replace(write, operation=operation, signer=self.state.holder, confirmer=None),
+                    None,
+                ),
                 *[(replace(write, is_confirmed=False), None)] * (write.confirmer is not None),
                 (write, derive_account_key(other_account)),
             ]

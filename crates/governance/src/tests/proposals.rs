@@ -286,7 +286,6 @@ fn keep_approvals_when_a_proposer_replaces_its_proposal() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the ledger accepts a repeated api_url")]
 fn refuse_second_approval_of_one_api_url() {
     let mut chain = create_keyed_chain(4);
     let build_change = |id| Change::Address {
@@ -298,8 +297,25 @@ fn refuse_second_approval_of_one_api_url() {
     chain.advance_block(1_000);
     let result = chain.approve_change(build_change(3));
     let members = &chain.governance.get_committee().members;
-    assert_ne!(
-        members[2].api_url, members[3].api_url,
-        "known issue: the ledger accepts a repeated api_url: {result:?}"
-    );
+    assert_ne!(members[2].api_url, members[3].api_url, "{result:?}");
+    let mut added = derive_identity(OperatorId(4));
+    added.api_url = "https://Moved.invalid:443/".to_owned();
+    for (removed, expected) in [
+        (
+            3,
+            Err(GovernanceError::RepeatedUrl(added.id, OperatorId(2))),
+        ),
+        (2, Ok(())),
+    ] {
+        let (added, removed) = (vec![added.clone()], vec![OperatorId(removed)]);
+        let proposal = crate::testing::derive_proposal(
+            &chain.governance,
+            Change::Membership { added, removed },
+            u64::MAX,
+        );
+        assert_eq!(
+            chain.governance.check_proposal(u64::MAX - 1, &proposal),
+            expected
+        );
+    }
 }

@@ -10,7 +10,7 @@ fn create_flooded_chain(version: ProtocolVersion) -> TestChain {
     let build_identity = |index| OperatorIdentity {
         name: "\"".repeat(255),
         peer_address: "\"".repeat(253) + ":1",
-        api_url: "http://".to_owned() + &"\"".repeat(248),
+        api_url: format!("http://{index:02x}") + &"\"".repeat(246),
         ..derive_identity(OperatorId(100 + index as u16))
     };
     let mut proposal = chain.build_proposal(Change::Membership {

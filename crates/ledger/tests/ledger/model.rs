@@ -335,17 +335,23 @@ impl Tables {
         let site = &self.sites[receipt.site.0 as usize];
         let (quota, issued_count) = (site.limits.receipt_quota, site.next_serial);
         let min_grams = site.limits.capacity_tonnes.saturating_mul(4_000_000) / quota;
-        let is_small = min_quantity < issue[0].quantity / 32
-            && Mass::from_quantity(min_quantity, receipt.unit)
-                < Mass::from_quantity(min_grams, Unit::Gram);
+        let is_light = Mass::from_quantity(min_quantity, receipt.unit)
+            < Mass::from_quantity(min_grams, Unit::Gram);
+        let is_small = min_quantity < issue[0].quantity / 32 && is_light;
+        let divisor = if is_light && issue.len() > 1 + 4 {
+            4
+        } else {
+            2
+        };
         let (active_issued_count, active_part_count) = self.count_active_receipts(site.id);
         reject_first([
             (
-                active_part_count > quota.saturating_sub(active_issued_count) / 2,
+                active_part_count > quota.saturating_sub(active_issued_count) / divisor,
                 QuotaExceeded,
             ),
             (
-                site.receipt_count - issued_count > (MAX_TURNOVERS * quota - issued_count) / 2,
+                site.receipt_count - issued_count
+                    > (MAX_TURNOVERS * quota - issued_count) / divisor,
                 QuotaExceeded,
             ),
             (issue.len() > 1 + 64 && is_small, QuotaExceeded),

@@ -263,10 +263,9 @@ fn count_parts_of_version_1_and_no_rejected_ones_also_after_restart() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: one holder can end a site's splits")]
 fn split_after_one_holder_has_split_many_truckloads() {
     let truckload_count = 12;
-    let mut harness = start_site(ProtocolVersion::V2, 1_000, &[15 * TONNE]);
+    let mut harness = start_site(ProtocolVersion::V4, 1_000, &[15 * TONNE]);
     for serial in 1..=truckload_count {
         let issuance = Issuance {
             holder: AccountId(2),
@@ -280,8 +279,5 @@ fn split_after_one_holder_has_split_many_truckloads() {
         split_repeatedly(&mut harness, rest, 1, 1);
     }
     let split = build_split(&harness, 0, 1, 5 * TONNE);
-    assert!(
-        harness.submit_operations(1, vec![split]).outcome == Committed,
-        "known issue: one holder can end a site's splits"
-    );
+    harness.expect_outcome(1, split, Committed);
 }

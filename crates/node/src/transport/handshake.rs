@@ -22,6 +22,7 @@ use super::{
     dialer::Dialer,
     handshake_limit::HandshakeLimit,
     hello::{HELLO_BYTES, Hello, HelloError, PEER_VERSION},
+    introduction::{Introductions, send_introduction},
     peers::{Peer, PeerWatch, find_operator},
     statistics::TransportStatistics,
     tls,
@@ -82,6 +83,7 @@ pub struct Handshaker {
     dialer: Dialer,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
+    pub introductions: Introductions,
 }
 
 impl Handshaker {
@@ -101,17 +103,24 @@ impl Handshaker {
             dialer: Dialer::default(),
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),
+            introductions: Introductions::new(),
         })
     }
 
+    async fn connect_socket(&self, peer: &Peer) -> Result<TcpStream, HandshakeError> {
+        let names = [&peer.address].into_iter().chain(&peer.alternative_address);
+        let socket = self.dialer.connect_any_name(names.collect()).await?;
+        configure_socket(&socket, UNACKNOWLEDGED_TIMEOUT)?;
+        Ok(socket)
+    }
+
+    /// A peer that refuses this operator's key gets its introduction.
     pub async fn dial_peer(
         &self,
         peer: &Peer,
         channel: Channel,
     ) -> Result<Session, HandshakeError> {
-        let names = [&peer.address].into_iter().chain(&peer.alternative_address);
-        let socket = self.dialer.connect_any_name(names.collect()).await?;
-        configure_socket(&socket, UNACKNOWLEDGED_TIMEOUT)?;
+        let socket = self.connect_socket(peer).await?;
         let handshake = async {
             // The name is neither sent nor checked: the raw public key identifies the server.
             let name = Ipv4Addr::UNSPECIFIED.into();
@@ -123,7 +132,15 @@ impl Handshaker {
             let received = read_hello(&mut stream).await?;
             self.build_session(stream, &sent, &received)
         };
-        timeout(HANDSHAKE_TIMEOUT, handshake).await?
+        let result = timeout(HANDSHAKE_TIMEOUT, handshake).await?;
+        if result.as_ref().is_err_and(HandshakeError::is_refusal)
+            && let Some(bytes) = self.introductions.try_begin_sending(peer.identity_key)
+            && let Ok(socket) = self.connect_socket(peer).await
+        {
+            // After a failure, a later refusal repeats it.
+            _ = timeout(HANDSHAKE_TIMEOUT, send_introduction(socket, &bytes)).await;
+        }
+        result
     }
 
     /// Accepts connections on `listener` for ever and passes each session to `handle_session`.
@@ -153,7 +170,7 @@ impl Handshaker {
             let task = tokio::spawn(async move {
                 let result = timeout(HANDSHAKE_TIMEOUT, handshaker.accept_peer(socket)).await;
                 match result.map_err(HandshakeError::from).flatten() {
-                    Ok(session) => handle_session(session),
+                    Ok(session) => session.into_iter().for_each(handle_session),
                     Err(error) => tracing::debug!(%address, %error, "refused a peer connection"),
                 }
             });
@@ -161,13 +178,17 @@ impl Handshaker {
         }
     }
 
-    async fn accept_peer(&self, socket: TcpStream) -> Result<Session, HandshakeError> {
+    /// Returns `None` for the connection of an introduction.
+    async fn accept_peer(&self, mut socket: TcpStream) -> Result<Option<Session>, HandshakeError> {
         configure_socket(&socket, UNACKNOWLEDGED_TIMEOUT)?;
+        if self.introductions.try_receive(&mut socket).await? {
+            return Ok(None);
+        }
         let mut stream = self.acceptor.accept(socket).await?.into();
         let received = read_hello(&mut stream).await?;
         // A refused client also gets a hello, from which it can report the mismatch.
         let sent = self.write_hello(&mut stream, received.channel).await?;
-        self.build_session(stream, &sent, &received)
+        self.build_session(stream, &sent, &received).map(Some)
     }
 
     fn identify_peer(&self, stream: &TlsStream<TcpStream>) -> Result<OperatorId, HandshakeError> {

@@ -13,6 +13,7 @@ mod frame;
 mod handshake;
 mod handshake_limit;
 mod hello;
+mod introduction;
 mod link;
 mod losses;
 mod mailbox;
@@ -79,6 +80,7 @@ pub struct Transport<M> {
     event_loop: EventLoop,
     peers: watch::Sender<Arc<PeerTable>>,
     statistics: Arc<TransportStatistics>,
+    handshaker: Arc<Handshaker>,
     /// One for each bulk thread.
     bulk_senders: Vec<MailSender<(Recipient, Arc<M>)>>,
     bulk_inboxes: Vec<Arc<Mutex<BulkInbox<M>>>>,
@@ -150,7 +152,7 @@ impl<M: PeerMessage> Transport<M> {
         };
         let mut accept_task = JoinSet::new();
         accept_task.spawn_on(
-            context.handshaker.accept_peers(listener, route_session),
+            (context.handshaker.clone()).accept_peers(listener, route_session),
             runtime,
         );
 
@@ -159,6 +161,7 @@ impl<M: PeerMessage> Transport<M> {
             event_loop,
             peers,
             statistics: context.statistics,
+            handshaker: context.handshaker,
             bulk_senders,
             bulk_inboxes,
             coalescing_interval: settings.coalescing_interval,
@@ -181,6 +184,16 @@ impl<M: PeerMessage> Transport<M> {
         table.remove(&self.operator);
         self.statistics.set_peers(&table);
         self.peers.send_replace(Arc::new(table));
+    }
+
+    /// Sets the bytes that each peer gets which refuses this operator's key.
+    pub fn set_introduction(&self, bytes: &[u8]) {
+        self.handshaker.introductions.set_own(bytes);
+    }
+
+    /// Returns the last such bytes that have arrived. Anyone may have sent them.
+    pub fn take_introduction(&self) -> Option<Vec<u8>> {
+        self.handshaker.introductions.take_received()
     }
 
     /// Leaves the `Lane` messages of `peer` in their socket for `duration`.

@@ -1,6 +1,7 @@
 //! Transports that talk to each other over loopback sockets.
 
 mod buffers;
+mod introductions;
 mod rate_limits;
 mod slow_links;
 

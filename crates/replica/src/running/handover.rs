@@ -1,10 +1,13 @@
 //! The end of an epoch: the final block, its handover, and the next committee's copy of both.
 
 use vidalia_governance::compute_max_final_height;
-use vidalia_types::{Committee, Height, Now, OperatorId, ProtocolVersion, RestartId};
+use vidalia_ledger::LedgerReader;
+use vidalia_types::{
+    Committee, Epoch, Height, Now, OperatorId, ProtocolVersion, RestartId, limits::PERIOD_MS,
+};
 
 use super::Running;
-use crate::{finished_handover::FinishedHandover, host::Host};
+use crate::{Action, finished_handover::FinishedHandover, host::Host};
 
 impl Running {
     /// Returns the next committee, if it has other members and the switch to it is ready.
@@ -76,6 +79,33 @@ impl Running {
         self.governance.is_retired(host.local.id)
             && !host.handover_file.get_value().includes_history
             && !self.repair.is_handover_finished()
+    }
+
+    /// Returns whether this operator was removed, and no longer needs to know the committee.
+    pub fn has_left(&self, host: &Host) -> bool {
+        self.is_retired(host) && !self.is_history_handover_pending(host)
+    }
+
+    /// Gives the driver a proof of each committee after that of the founders, once there is one.
+    pub(super) fn update_introduction(&mut self, host: &mut Host, now: Now) {
+        let (epoch, (introduced, next_attempt_ms)) = (
+            self.governance.get_committee().epoch,
+            &mut self.introduction,
+        );
+        if epoch <= Epoch(1).max(*introduced) || now.monotonic_ms < *next_attempt_ms {
+            return;
+        }
+        *next_attempt_ms = now.monotonic_ms + PERIOD_MS;
+        if let Ok(proof) = host
+            .frontend
+            .read_proof(None, LedgerReader::prove_committee)
+            && proof
+                .decode_committee()
+                .is_some_and(|committee| committee.epoch == epoch)
+        {
+            *introduced = epoch;
+            host.actions.push(Action::SetIntroduction(proof.into()));
+        }
     }
 
     /// Stores what this operator, which has left, has handed over.

@@ -62,6 +62,8 @@ pub(crate) struct Running {
     known_epoch: Option<KnownEpoch>,
     /// After this operator has left, the peers that have reported its last block as committed.
     successors: BTreeSet<OperatorId>,
+    /// The epoch of the last `Action::SetIntroduction`, and the time of the next attempt.
+    introduction: (vidalia_types::Epoch, u64),
     /// Set if the operator was unconfirmed when consensus started.
     witness_requests: Option<task_state::WitnessRequests>,
     executor: Executor,
@@ -133,6 +135,7 @@ impl Running {
             download: None,
             known_epoch: None,
             successors: BTreeSet::new(),
+            introduction: Default::default(),
             executor: Executor::new(
                 ledger,
                 host.frontend.get_log(),
@@ -378,6 +381,7 @@ impl Running {
         self.poll_backlog(host, now);
         self.poll_statement_loads(host, now);
         self.poll_snapshot(host, now);
+        self.update_introduction(host, now);
         self.poll_repair(host, now);
         let consensus = self.consensus.as_ref()?;
         host.frontend.admission.set_lane_limits(

@@ -20,7 +20,7 @@ impl Running {
     pub(super) fn poll_repair(&mut self, host: &mut Host, now: Now) {
         let actions = if self.consensus.is_some() && self.governance.is_retired(host.local.id) {
             self.record_finished_handover(host);
-            self.repair.poll_handover(now)
+            self.repair.poll_handover(now, host.probe.get_committee())
         } else if self.serving_state.has_capability(Capability::Maintain) {
             self.repair.poll_actions(now)
         } else {

@@ -265,6 +265,7 @@ impl Core for ByzantineCore {
                         .observe_own_message(now, &self.adversary, message);
                 }
                 Action::Run(_)
+                | Action::SetIntroduction(_)
                 | Action::Throttle { .. }
                 | Action::PublishCheckpoint(_)
                 | Action::Notify => {}

@@ -76,9 +76,14 @@ impl Cluster<'_> {
             deal.legs.choose(&mut self.rng)?.account,
             self.rng.random_range(0..6),
         );
-        let is_delegated = self.scenario.has_registrar() && self.rng.random_ratio(1, 3);
-        let choose_key = |account| match list_delegate_keys() {
-            [key, _] if is_delegated && account == signer => key,
+        let is_delegated = self.scenario.has_registrar() && self.rng.random_ratio(1, 8);
+        let authorities = self.checker.get_authorities();
+        let choose_key = |account| match (self.scenario.has_registrar()).then(list_delegate_keys) {
+            Some([key, _])
+                if is_delegated || authorities.is_delegate(account, key.get_public_key()) =>
+            {
+                key
+            }
             _ => derive_test_account_key(account),
         };
         let sign_deal = |leg_count: usize| {

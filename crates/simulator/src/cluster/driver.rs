@@ -96,6 +96,7 @@ impl Cluster<'_> {
                     clock_error_ms,
                     peers: OperatorSet::new(),
                     former_peers: OperatorSet::new(),
+                    introduction: None,
                     next_poll_ms: u64::MAX,
                     busy_until_ms: BTreeMap::new(),
                     throttled_until_ms: BTreeMap::new(),
@@ -276,6 +277,12 @@ impl Cluster<'_> {
                     let process = self.machines[index].get_process();
                     process.peers = peers.current.iter().map(|peer| peer.id).collect();
                     process.former_peers = peers.former.iter().map(|peer| peer.id).collect();
+                }
+                Action::SetIntroduction(proof) => {
+                    let message = vidalia_replica::Message::Ancestry(
+                        vidalia_sync::ProbeMessage::Committee(proof),
+                    );
+                    self.machines[index].get_process().introduction = Some(message);
                 }
                 Action::Throttle { peer, duration_ms } => {
                     let until_ms = self.machines[index]

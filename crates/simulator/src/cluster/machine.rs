@@ -74,6 +74,8 @@ pub(super) struct Process {
     pub peers: OperatorSet,
     /// Connected like `peers`, but without broadcasts.
     pub former_peers: OperatorSet,
+    /// What an operator gets that does not know this one.
+    pub introduction: Option<vidalia_replica::Message>,
     /// The time of the one `Poll` event that is not stale.
     pub next_poll_ms: u64,
     /// Until when the lane traffic of each peer is not delivered.

@@ -214,6 +214,7 @@ impl<'a> Cluster<'a> {
                 .is_some_and(|elapsed_ms| elapsed_ms < self.load_ms),
         )?;
         self.confirm_enough_members();
+        self.send_introductions();
         self.advance_appointment()?;
         self.advance_membership()
     }

@@ -16,6 +16,7 @@ const MAX_JITTER_MS: u64 = 3;
 /// Twins trade their peers at this interval.
 const TWIN_SHUFFLE_INTERVAL_MS: u64 = 900;
 /// Messages that are kept for replay.
+const INTRODUCTION_INTERVAL_MS: u64 = 10_000;
 const MAX_REPLAYABLE_MESSAGES: usize = 256;
 
 /// Returns the one-way delay between two operators, before 1 to 3 ms of jitter.
@@ -93,8 +94,55 @@ impl Cluster<'_> {
             }
         }
         self.checker.observe_message(from, message)?;
+        self.transmit_message(from, self.list_receivers(sender, to), message, &bytes);
+        Ok(())
+    }
+
+    /// Sends each operator's introduction to those of its peers that would refuse its connections.
+    pub(super) fn send_introductions(&mut self) {
+        // The model of links has none between such operators.
+        if self.queue.now_ms % INTRODUCTION_INTERVAL_MS >= super::TICK_INTERVAL_MS
+            || self.resources.is_some()
+        {
+            return;
+        }
+        for sender in 0..self.machines.len() {
+            let knows = |index: usize, peer: usize| {
+                let (process, id) = (
+                    self.machines[index].process.as_ref()?,
+                    &self.machines[peer].operator,
+                );
+                Some(process.peers.contains(id) || process.former_peers.contains(id))
+            };
+            let is_stranger = |index: &usize| {
+                (knows(sender, *index), knows(*index, sender)) == (Some(true), Some(false))
+            };
+            let receivers = Vec::from_iter((0..self.machines.len()).filter(is_stranger));
+            let machine = &self.machines[sender];
+            if !receivers.is_empty()
+                && let Some(message) =
+                    (machine.process.as_ref()).and_then(|process| process.introduction.clone())
+            {
+                self.transmit_message(
+                    machine.operator,
+                    receivers,
+                    &message,
+                    &encode(&message).into(),
+                );
+            }
+        }
+    }
+
+    /// Passes `message`, which has the encoding `bytes`, through the filter to each of `receivers`.
+    fn transmit_message(
+        &mut self,
+        from: vidalia_types::OperatorId,
+        receivers: Vec<usize>,
+        message: &Message,
+        bytes: &Rc<[u8]>,
+    ) {
         let disturbances = self.list_disturbances(from);
-        for receiver in self.list_receivers(sender, to) {
+        for receiver in receivers {
             let envelope = Envelope {
                 unix_ms: self.queue.now_ms,
                 from,
@@ -109,7 +157,6 @@ impl Cluster<'_> {
             };
             self.transmit_bytes(&envelope, receiver, bytes, delay_ms, &disturbances);
         }
-        Ok(())
     }
 
     /// Schedules the arrival of `bytes` at the machine `receiver`, after `disturbances`.

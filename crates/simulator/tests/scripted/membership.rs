@@ -79,6 +79,11 @@ fn refuse_reads_until_identity_files_name_the_new_peers() -> Result<(), Violatio
     let mut cluster = Cluster::open(&scenario)?;
     let absent = OperatorId(0);
     let successors = replace_peers(&mut cluster, absent, [1, 2, 3].map(OperatorId));
+    // No introduction arrives.
+    cluster.set_filter(move |envelope| match envelope.to == absent {
+        true => Delivery::Drop,
+        false => Delivery::Deliver,
+    });
     cluster.run_for(10_000)?;
     let now = Now {
         monotonic_ms: 0,
@@ -91,6 +96,7 @@ fn refuse_reads_until_identity_files_name_the_new_peers() -> Result<(), Violatio
     cluster.stop_operator(absent);
     let identities = successors.map(|id| cluster.load_secrets(id).identity.clone());
     cluster.get_settings(absent).extra_peers = identities.into();
+    cluster.set_filter(|_| Delivery::Deliver);
     cluster.start_operator(absent)?;
     cluster.run_until(60_000, |cluster| {
         (cluster.get_frontend(absent)).is_some_and(|frontend| frontend.get_status().signing)
@@ -103,20 +109,15 @@ fn refuse_reads_until_identity_files_name_the_new_peers() -> Result<(), Violatio
 }
 
 #[test]
-#[should_panic(expected = "known issue: a member whose peers were all replaced cannot rejoin")]
 fn rejoin_without_identity_files_after_all_peers_were_replaced() {
     let scenario = Scenario::new(0, Setup::new(4));
     let mut cluster = Cluster::open(&scenario).unwrap();
     let (absent, retired) = (OperatorId(0), [1, 2, 3].map(OperatorId));
     replace_peers(&mut cluster, absent, retired);
-    if let Err(violation) = cluster.run_until_checkpoint(&[absent].into(), 60_000) {
-        assert_eq!(cluster.list_peers(absent), Some(retired.into()));
-        panic!("known issue: a member whose peers were all replaced cannot rejoin: {violation}");
-    }
+    (cluster.run_until_checkpoint(&[absent].into(), 60_000)).unwrap();
 }
 
 #[test]
-#[should_panic(expected = "known issue: a removed operator without a running peer keeps its share")]
 fn erase_share_after_a_removal_together_with_all_peers() {
     let scenario = Scenario::new(0, Setup::new(4));
     let mut cluster = Cluster::open(&scenario).unwrap();
@@ -132,10 +133,7 @@ fn erase_share_after_a_removal_together_with_all_peers() {
     cluster.start_operator(founders[0]).unwrap();
     cluster.run_for(60_000).unwrap();
     let status = cluster.get_frontend(founders[0]).unwrap().get_status();
-    assert!(
-        !status.ceremony.has_share,
-        "known issue: a removed operator without a running peer keeps its share"
-    );
+    assert!(!status.ceremony.has_share);
 }
 
 #[test]
