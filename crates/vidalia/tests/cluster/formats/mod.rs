@@ -67,9 +67,18 @@ fn check_samples(name: &str, samples: &[(String, Vec<u8>)]) {
     );
 }
 
-/// Returns the changes of a page of the feed, without the fields that release 0.1.0 lacks.
-fn select_released_fields(page: &serde_json::Value) -> serde_json::Value {
+/// Returns the changes of a page of the feed, without the `key` that release 0.2.0 lacks.
+fn remove_keys(page: &serde_json::Value) -> serde_json::Value {
     let mut changes = page["changes"].clone();
+    for change in changes.as_array_mut().unwrap() {
+        change.as_object_mut().unwrap().remove("key").unwrap();
+    }
+    changes
+}
+
+/// Like `remove_keys`, for all fields that release 0.1.0 lacks.
+fn select_released_fields(page: &serde_json::Value) -> serde_json::Value {
+    let mut changes = remove_keys(page);
     for change in changes.as_array_mut().unwrap() {
         for name in [
             "site",

@@ -129,7 +129,7 @@ impl UpgradedCluster {
             .iter()
             .any(|change| change["site"].is_u64())
         {
-            true => page["changes"].clone(),
+            true => crate::formats::remove_keys(&page),
             false => crate::formats::select_released_fields(&page),
         };
         assert_eq!(actual_changes, json!(expected.changes));
