@@ -90,7 +90,7 @@ pub struct Connection {
     socket: TcpStream,
     tls: rustls::Connection,
     frames: FrameReader,
-    losses: LossCounter,
+    pub losses: LossCounter,
     pub is_writable: bool,
     /// The end of the stream raises no further event, so a short read does not end the reading.
     is_closing: bool,
@@ -158,6 +158,11 @@ impl Connection {
             select_bbr(&self.socket).ok();
         }
         verdict != LossVerdict::NoLoss
+    }
+
+    #[cfg(test)]
+    pub fn get_socket(&self) -> &TcpStream {
+        &self.socket
     }
 
     /// Records the readiness in `event`, and returns whether there is something to read.

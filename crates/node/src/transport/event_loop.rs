@@ -92,6 +92,8 @@ pub struct EventLoop {
     readable_links: BTreeSet<LinkKey>,
     /// Readable links without message budget, until the next maintenance.
     throttled_links: BTreeSet<LinkKey>,
+    /// Readable links with their `Link::next_read_at`.
+    deferred_links: BTreeSet<(Instant, LinkKey)>,
     /// Links with new frames or new socket space; may repeat a link.
     unflushed_links: Vec<LinkKey>,
     read_buffer: Vec<u8>,
@@ -126,6 +128,7 @@ impl EventLoop {
             next_loss_sample_at: Instant::now(),
             readable_links: BTreeSet::new(),
             throttled_links: BTreeSet::new(),
+            deferred_links: BTreeSet::new(),
             unflushed_links: Vec::new(),
             read_buffer: vec![0; READ_BYTES],
             next_maintenance_at: Instant::now(),
@@ -225,27 +228,7 @@ impl EventLoop {
         for event in handshakes {
             self.handle_handshake(event, now)?;
         }
-        self.readable_links.retain(|key| {
-            let (link, buffer) = (self.links.get_mut(key), &mut self.read_buffer);
-            link.is_some_and(|link| {
-                if !link.has_message_budget(now) {
-                    self.throttled_links.insert(*key);
-                    return false;
-                }
-                let previous_count = messages.len();
-                let copies = self.copy_filters.entry(key.1).or_default();
-                let is_readable = read_link(
-                    link,
-                    copies,
-                    buffer,
-                    &self.context.statistics,
-                    messages,
-                    now,
-                );
-                link.charge_input(messages.len() - previous_count);
-                is_readable
-            })
-        });
+        self.read_links(now, messages);
         if now >= self.next_maintenance_at {
             self.next_maintenance_at = now + MAINTENANCE_INTERVAL;
             self.readable_links.append(&mut self.throttled_links);
@@ -257,6 +240,39 @@ impl EventLoop {
             }
         }
         Ok(())
+    }
+
+    /// Reads one turn of each readable link that is neither deferred nor throttled.
+    fn read_links<M: PeerMessage>(&mut self, now: Instant, messages: &mut Vec<(OperatorId, M)>) {
+        let due_links = (self.deferred_links).extract_if(.., |(read_at, _)| *read_at <= now);
+        self.readable_links.extend(due_links.map(|(_, key)| key));
+        self.readable_links.retain(|key| {
+            let Some(link) = self.links.get_mut(key) else {
+                return false;
+            };
+            if now < link.next_read_at {
+                self.deferred_links.insert((link.next_read_at, *key));
+                return false;
+            }
+            if !link.has_message_budget(now) {
+                self.throttled_links.insert(*key);
+                return false;
+            }
+            let previous_count = messages.len();
+            let copies = self.copy_filters.entry(key.1).or_default();
+            let (buffer, statistics) = (&mut self.read_buffer, &self.context.statistics);
+            let is_readable = read_link(link, copies, buffer, statistics, messages, now);
+            link.charge_input(messages.len() - previous_count);
+            if !is_readable {
+                link.record_complete_read(now);
+            }
+            is_readable
+        });
+    }
+
+    #[cfg(test)]
+    pub(super) fn get_link(&self, key: LinkKey) -> &Link {
+        &self.links[&key]
     }
 
     pub(super) fn sample_losses(&mut self, now: Instant) {
@@ -290,6 +306,9 @@ impl EventLoop {
             true if self.throttled_links.is_empty() => timeout,
             true => timeout.min(MAINTENANCE_INTERVAL),
         };
+        let timeout = (self.deferred_links.first()).map_or(timeout, |(read_at, _)| {
+            timeout.min(read_at.saturating_duration_since(Instant::now()))
+        });
         let result = self.poll.poll(&mut self.events, Some(timeout));
         self.notifier.end_wait();
         match result {

@@ -20,6 +20,9 @@ use super::{
 /// A connection without writes for this long sends a heartbeat. It exceeds a period, in which
 /// every operator sends a checkpoint share.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(2_500);
+/// Least time between two reads that empty a lossy lane. BBR paces a batch in pairs of packets, and
+/// Linux acknowledges them at each read; see `journal/packets.md`.
+const LOSSY_READ_INTERVAL: Duration = Duration::from_millis(20);
 /// Two connections that are established within this time count as dialed simultaneously.
 const COLLISION_WINDOW: Duration = Duration::from_secs(2);
 /// Rate and burst at which messages are read from one link; the rest wait in the socket.
@@ -56,6 +59,8 @@ pub struct Link {
     pub connection: Option<Connection>,
     /// Nothing is read before this time.
     pub paused_until: Instant,
+    /// Input that arrives before this time is read then.
+    pub next_read_at: Instant,
     /// The size of the messages that were read and that the core may not have taken yet.
     pub undelivered_bytes: usize,
     pub memory: MemoryUsage,
@@ -93,6 +98,7 @@ impl Link {
             messages_per_second: MESSAGES_PER_SECOND,
             created_at: now,
             paused_until: now,
+            next_read_at: now,
             undelivered_bytes: 0,
             has_lower_id: local_operator < operator,
             next_dial_at: Some(now),
@@ -146,6 +152,15 @@ impl Link {
         now >= self.paused_until
             && (self.channel != Channel::Bulk || self.undelivered_bytes < MAX_UNDELIVERED_BYTES)
             && self.message_budget.try_take(now_ms, 0)
+    }
+
+    /// Records a read that has left no input in the socket.
+    pub fn record_complete_read(&mut self, now: Instant) {
+        let is_lossy = (self.connection.as_ref())
+            .is_some_and(|connection| connection.losses.has_lossy_input(now));
+        if is_lossy && self.channel == Channel::Lane {
+            self.next_read_at = now + LOSSY_READ_INTERVAL;
+        }
     }
 
     /// Charges what was read since the last call: `message_count` messages, or the short TLS

@@ -1,5 +1,5 @@
 //! Detects packet loss from the kernel's counters. It decides which peers get the second copy of control
-//! messages, and which connections use BBR.
+//! messages, which connections use BBR, and which lanes are read less often.
 //!
 //! Every connection to a peer is a probe, so its lane reveals loss long before a control message is hit.
 //! A faulty peer can only cause copies. See `journal/transport.md`.
@@ -21,11 +21,12 @@ const COPY_DURATION: Duration = Duration::from_secs(30);
 const MIN_COMMON_PEER_COUNT: usize = 4;
 /// A connection with two losses within this time is lossy.
 const LOSSY_INTERVAL: Duration = Duration::from_secs(10);
-/// The indexes of `tcpi_total_retrans`, `tcpi_bytes_acked` and `tcpi_dsack_dups` among the 32-bit words of
-/// `struct tcp_info`.
+/// The indexes of `tcpi_total_retrans`, `tcpi_bytes_acked`, `tcpi_dsack_dups` and `tcpi_rcv_ooopack`
+/// among the 32-bit words of `struct tcp_info`.
 const RETRANSMITTED_INDEX: usize = 25;
 const ACKNOWLEDGED_INDEX: usize = 30;
 const DUPLICATE_INDEX: usize = 54;
+const REORDERED_INDEX: usize = 56;
 
 #[derive(Clone, Copy, Default)]
 pub struct LossSample {
@@ -33,11 +34,13 @@ pub struct LossSample {
     lost_count: u32,
     /// Changes whenever the peer acknowledges data.
     acknowledged_words: [u32; 2],
+    /// Segments that arrived after a gap; 0 before Linux 5.4.
+    reordered_count: u32,
 }
 
 #[allow(unsafe_code)]
 pub fn read_loss_sample(socket: &impl AsFd) -> io::Result<LossSample> {
-    let mut words = [0_u32; DUPLICATE_INDEX + 1];
+    let mut words = [0_u32; REORDERED_INDEX + 1];
     let mut length = size_of_val(&words) as libc::socklen_t;
     let (descriptor, buffer) = (socket.as_fd().as_raw_fd(), words.as_mut_ptr().cast());
     // SAFETY: the kernel writes at most `length` bytes to `buffer`, and every bit pattern is a `u32`.
@@ -51,9 +54,10 @@ pub fn read_loss_sample(socket: &impl AsFd) -> io::Result<LossSample> {
         )
     };
     match status {
-        0 if length as usize == size_of_val(&words) => Ok(LossSample {
+        0 if length as usize > DUPLICATE_INDEX * size_of::<u32>() => Ok(LossSample {
             lost_count: words[RETRANSMITTED_INDEX].saturating_sub(words[DUPLICATE_INDEX]),
             acknowledged_words: [words[ACKNOWLEDGED_INDEX], words[ACKNOWLEDGED_INDEX + 1]],
+            reordered_count: words[REORDERED_INDEX],
         }),
         0 => Err(io::ErrorKind::Unsupported.into()),
         _ => Err(io::Error::last_os_error()),
@@ -75,9 +79,15 @@ pub struct LossCounter {
     previous: Option<LossSample>,
     confirmed_count: u32,
     last_loss_at: Option<Instant>,
+    last_gap_at: Option<Instant>,
 }
 
 impl LossCounter {
+    /// Returns whether the received stream has had a gap within `LOSSY_INTERVAL`.
+    pub fn has_lossy_input(&self, now: Instant) -> bool {
+        (self.last_gap_at).is_some_and(|time| now < time + LOSSY_INTERVAL)
+    }
+
     /// A loss takes two samples with an acknowledgment between them, because only that reveals a needless
     /// retransmission, as to a machine that has paused.
     pub fn record_sample(&mut self, sample: io::Result<LossSample>, now: Instant) -> LossVerdict {
@@ -87,6 +97,9 @@ impl LossCounter {
         let Some(previous) = self.previous.replace(sample) else {
             return LossVerdict::Loss;
         };
+        if sample.reordered_count != previous.reordered_count {
+            self.last_gap_at = Some(now);
+        }
         if sample.acknowledged_words == previous.acknowledged_words {
             return LossVerdict::NoLoss;
         }
@@ -178,6 +191,7 @@ mod tests {
             let sample = LossSample {
                 lost_count,
                 acknowledged_words: [acknowledged_bytes, 0],
+                reordered_count: 0,
             };
             let now = start + Duration::from_secs(seconds);
             assert_eq!(

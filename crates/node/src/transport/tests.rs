@@ -2,6 +2,7 @@
 
 mod buffers;
 mod introductions;
+mod lossy_lanes;
 mod rate_limits;
 mod slow_links;
 
