@@ -20,7 +20,7 @@ use crate::{
 
 /// A request waits for its batch for at most this fraction of the lane's commit latency. Each batch
 /// costs a packet to every peer, so a loaded registry sends fewer and larger ones.
-const BATCHES_PER_COMMIT_LATENCY: u64 = 6;
+const BATCHES_PER_COMMIT_LATENCY: u64 = 4;
 
 /// Returns the batch at `sequence` of `lane` with `payload`, signed by `key`.
 pub fn sign_batch(
