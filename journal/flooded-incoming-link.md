@@ -10,4 +10,7 @@ seeds, the longest lags were 3.7, 4.2 and 6.6 s, and five or six honest leaders 
 **Not fixed.** A packet has crossed that queue before the operator sees it. Reading slowly or closing the connection stops only a sender
 that obeys TCP's flow control, which a faulty host need not. The limit has to be in the network before the link.
 
-**Test.** `sign_on_time_while_faulty_peers_flood_the_incoming_link_of_each_leader` is expected to fail.
+Closing connections that carry unrequested bytes would pass the simulated case, whose senders obey TCP, and would stop no real
+attacker, who need not even be a member. The case is therefore listed with the assumptions.
+
+**Test.** `keep_committing_while_faulty_peers_flood_the_incoming_link_of_each_leader` shows the effect.

@@ -11,3 +11,13 @@ a repetition, and made it 64 s.
 | **Evidence for a sequence that was already held when the penalty began only renews it** | Chosen. Later sequences still quadruple it. |
 
 The seed is now among the fixed ones.
+
+## A wiped owner still gets one penalty
+
+Peers hold the same two signatures whether the owner equivocated or lost a log whose last batch only a faulty peer has, so the
+case is listed with the assumptions. Two ways to spare that owner were rejected on paper.
+
+| Option | Verdict |
+|---|---|
+| No penalty for the first forked sequence | An owner that lost two batches is penalized all the same. Sparing all held sequences lets 33 equivocators each slow ten rounds. |
+| A wiped owner fills the doubtful sequences with empty batches, which are no evidence | An equivocator sends an empty and a full version for free. |

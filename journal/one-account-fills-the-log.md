@@ -22,4 +22,4 @@ faulty operator fills its own lane. Nothing tells such load from trading, short 
 Execution reads the signer of every request.
 
 **Test.** `limit_committed_bytes_of_one_account_in_all_lanes` in crates/replica/src/admission/tests.rs.
-`limit_committed_bytes_of_many_accounts` is expected to fail.
+`limit_committed_bytes_of_many_accounts_only_separately` shows the remaining case, which is listed with the assumptions.

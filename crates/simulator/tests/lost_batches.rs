@@ -87,8 +87,7 @@ fn fork_no_honest_lane_after_a_joint_restart() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an owner that has lost its log forks its lane")]
-fn keep_lane_open_after_a_wipe_if_only_a_faulty_peer_has_the_last_batch() {
+fn close_lane_for_one_penalty_after_a_wipe_if_only_a_faulty_peer_has_the_last_batch() {
     let mut scenario = Scenario::new(0, Setup::new(4));
     scenario.load_ms = 0;
     let (owner, versions) = (HONEST[0], &RefCell::new(Vec::new()));
@@ -141,8 +140,7 @@ fn keep_lane_open_after_a_wipe_if_only_a_faulty_peer_has_the_last_batch() {
     }
     let status = cluster.get_frontend(owner).unwrap().get_status();
     assert!(status.consensus.as_ref().unwrap().is_voting);
-    assert!(
-        submit_request(&mut cluster),
-        "known issue: an owner that has lost its log forks its lane: {evidence:?}"
-    );
+    assert!(!submit_request(&mut cluster));
+    cluster.run_for(6_000).unwrap();
+    assert!(submit_request(&mut cluster));
 }

@@ -339,14 +339,10 @@ fn limit_committed_bytes_of_one_account_in_all_lanes() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: many accounts can fill the log")]
-fn limit_committed_bytes_of_many_accounts() {
-    let byte_count = flood_for_an_hour(&create_admission(2 * LANE_CAPACITY), 20);
-    let designed_hourly_bytes = 372_000_000_000 / 24;
-    assert!(
-        byte_count <= designed_hourly_bytes,
-        "known issue: many accounts can fill the log"
-    );
+fn limit_committed_bytes_of_many_accounts_only_separately() {
+    let byte_count = flood_for_an_hour(&create_admission(2 * LANE_CAPACITY), 3);
+    let expected = 3 * (MAX_HOURLY_BYTES - 40_000_000)..3 * MAX_HOURLY_BYTES;
+    assert!(expected.contains(&byte_count), "{byte_count}");
 }
 
 #[test]

@@ -1,0 +1,28 @@
+# Packets on the slowest machine
+
+## Problem
+
+While 100 degraded machines drained a backlog, the rate stayed at 50,000 requests a second. That looked like the window, but a fifth of the machines had no idle time.
+On one that served hardly any client, the operator ran on 1.07 cores, and the kernel and the machine's tunnel on 1.33. Healthy machines spend 0.53 cores there at 75,000 a second.
+That machine sent 17,000 segments a second, the tunnel's included, although its lane was nearly empty: they were acknowledgments.
+
+A lossy connection uses BBR, which paces a batch in pairs of packets. The core read each pair, and Linux acknowledged it.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Batches as datagrams with parity | Not built. It removes all acknowledgments and [at most 75 ms](unpaced-rounds.md#the-hold-time-hardly-matters), but adds a sixth in parity. It also needs open UDP ports, keys, pacing, a socket for each peer and a fallback to TCP. |
+| Omitting the public key and packing the body, 139 to about 90 bytes | Not built. The receiver would need the ledger to decode a batch. |
+| CUBIC on lossy lanes | By calculation it carries 220 to 350 kB/s to a peer, and a lane in a burst needs up to 240. |
+| **Reading a lossy lane once in 20 ms** | Chosen. |
+
+With a fixed receive buffer, Linux delays the acknowledgment of unread segments until they are read. Over loopback with an MTU of 1,500, batches of ten pairs 3 ms apart:
+
+| Time between reads | Segments | Reads | Acknowledgments |
+|---|---|---|---|
+| 1 ms | 400 | 200 | 200 |
+| 15 ms | 400 | 58 | 58 |
+
+The first read after a pause is immediate, so a report or a small batch does not wait. A longer batch waits 10 ms on average. A lane counts as lossy by the gaps in its *received* stream,
+because a machine without clients sends too little to notice losses of its own.

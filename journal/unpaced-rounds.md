@@ -1,0 +1,69 @@
+# Rounds and batches without a common beat
+
+## Problem
+
+On 100 healthy machines a commit took one paced interval of 100 ms and one round of 55, and a request waited 105 ms for its proposal. Under faults, busy lanes sent
+in every second round, which was every 360 to 500 ms. Once rounds took over 300 ms, the window of 1 s and the allowance of 300 ms capped the rate near the offered load.
+
+The stage report overstates the wait for the own batch in scenarios (230 to 250 ms). It pairs submissions with batches in order, and half of the submissions are copies that the owner drops.
+
+## Pace
+
+The simulator's `standard` case, 50 operators, 30,000 transfers a second for 7 s, one seed. Times are ms.
+
+| Variant | Acknowledgment p50; p99 | Millicores |
+|---|---|---|
+| Before: rounds every 100 ms, batches aligned to them | 410; 650 | 725 |
+| Batches every 100 ms, not aligned | 419; 636 | 721 |
+| The same, with unpaced rounds | 382; 604 | 750 |
+| Batches every 75 ms | 358; 590 | 753 |
+| Batches every 50 ms | 342; 606 | 754 |
+| The same; the leader verifies at once for 10 ms before a proposal, not 25 | 349; 583 | 756 |
+
+Alignment gained 9 ms, and it is gone with `batch_delay_ms`, the alternating lanes and the doubled interval. Batches leave after a quarter of the commit latency, and at least 67 ms apart,
+because the simulator underprices packets. At 75,000 a second, three seeds, the median fell from 809-821 to 547-572 ms.
+
+Rejected on paper: an empty block after each paced one. It signs no more blocks than before, but the cycle exceeds 100 ms under any outer leader.
+
+## The hold time hardly matters
+
+`degraded-hot`, 50 operators of which 16 are frozen, one seed; 857; 1,625 ms before.
+
+| Hold time | Acknowledgment p50; p99 | Until the last vote of a round |
+|---|---|---|
+| **Adaptive, as before** | 648; 1,295 | 88 |
+| None | 661; 1,295 | 90 |
+| 60 ms | 677; 1,131 | 69 |
+| 120 ms | 691; 1,253 | 64 |
+| 180 ms | 788; 1,425 | 60 |
+
+We expected each ms of hold to save 2.5 until no voter waits. It saves about one. Lost batches thus add 30 ms to a round, and parity could gain at most 75 ms.
+
+## A pause is no saturation
+
+With a third frozen, one honest machine that paused for 200 ms reported saturation, which made the quorum saturated: the leader then waited for reports, and all limits fell to the processed rate.
+*Lag* is the longest of 40 runs of 7 operators with 0.3 cores under overload; it was 2.5 s before.
+
+| A queue counts after | Lag |
+|---|---|
+| 0 ms | 2.6 s |
+| **150 ms** | 2.7 s |
+| 350 ms | 4.3 s |
+| 150 ms, and the estimate is the highest rate of 8 s | 4.3 s, and no gain in four scenarios |
+
+## Slow rounds
+
+Block proof p99 in seconds of two scenarios with 25 operators, one run each. A change of the order of events moves these figures by a third.
+
+| | 41015 | 406 |
+|---|---|---|
+| Before | 3.4 | 13.5 |
+| Pace, batches and a queue that counts after 350 ms | 4.4 | 11.7 |
+| With a window of five rounds and an allowance of 600 ms | 3.4 | 9.7 |
+
+The window does not grow while the capacity is limited, because rounds are then slow for lack of processors.
+
+## Copies
+
+Once commits took over 2 s on real machines, 35 to 45% of the lanes' requests were copies whose deferral had ended, and they kept the slowest machines saturated.
+The deferral now grows by the age that `f + 1` lanes reach, which faulty lanes alone cannot raise. In scenario 406 the median fell from 2.7 to 2.3 s, and the p99 did not (8.2 and 8.9 s).
