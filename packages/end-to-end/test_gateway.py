@@ -16,6 +16,7 @@ import pytest
 from devnet import Devnet, start_devnet
 from gateway import TOKEN, Gateway, start_gateway, start_receiver, wait_until
 from programs import PACKAGES_DIRECTORY, JsonObject, run_command
+from test_borrowing_base import approve_change
 
 
 @pytest.fixture(scope="module")
@@ -147,10 +148,12 @@ def test_give_each_concurrent_call_its_own_answer(gateway: Gateway) -> None:
         gateway.verify_file(state["proof"], "--receipt", receipt, "--height", state["height"])
 
 
-def sign_deal(gateway: Gateway, deal_file: str, account: int) -> JsonObject:
-    body = {"deal_file": deal_file} | gateway.describe_signer(account)
+def sign_deal(gateway: Gateway, deal_file: str, account: int, officer: int = 0) -> JsonObject:
+    """Signs with the key of the account `officer`, or else with that of `account`."""
+    signer = officer or account
+    body = gateway.describe_signer(signer) | {"deal_file": deal_file, "account": account}
     messages = gateway.call_route("POST /v1/deals/prepare-legs", body)["messages"]
-    body["signatures"] = [gateway.sign_message(account, message) for message in messages]
+    body["signatures"] = [gateway.sign_message(signer, message) for message in messages]
     return gateway.call_route("POST /v1/deals/sign", body)
 
 
@@ -205,6 +208,38 @@ def test_sell_a_part_and_withdraw_from_another_deal(gateway: Gateway) -> None:
     assert review["status"] == "withdrawn"
     body = {"deal_file": sold.replace('"nonce":', '"nonce":0,"x":')}
     assert "deal_file" in gateway.call_route("POST /v1/deals/show", body, 400)["message"]
+
+
+def test_hold_and_lift_as_the_registrar(gateway: Gateway) -> None:
+    def commit_act(action: JsonObject) -> None:
+        draft = gateway.call_route("POST /v1/registrar/draft", order | {"actions": [action]})
+        first = sign_deal(gateway, draft["deal_file"], 72, officer=73)
+        second = sign_deal(gateway, first["deal_file"], 72, officer=74)
+        assert (first["is_approved"], second["is_approved"]) == (False, True)
+        gateway.call_route("POST /v1/deals/submit", {"deal_file": second["deal_file"]})
+
+    order: JsonObject = {"order": "ab" * 32}
+    keys = [gateway.describe_signer(officer)["public_key"] for officer in (73, 74)]
+    for key in keys:
+        options = ["--delegate-key", key, "--operations=order"]
+        gateway.devnet.run_as_account(72, "delegate", "add", *options)
+    gateway.call_route("POST /v1/registrar/draft", order | {"actions": [{"hold": 70}]}, 422)
+    options = ["--account=72", f"--keys={','.join(keys)}", "--delay=1d"]
+    approve_change(gateway.devnet, "registrar", *options)
+    gateway.commit_operation(70, "pledge", 70, to=71)
+    paths = [f"GET /v1/accounts/{account}/portfolio" for account in (70, 71)]
+    with ThreadPoolExecutor() as pool:
+        portfolios = list(pool.map(gateway.call_route, paths))
+
+    commit_act({"hold": 70})
+    gateway.call_route("POST /v1/checks/collateral", {"receipts": [70], "pledgee": 71}, 409)
+    (hold,) = gateway.call_route("POST /v1/registrar/show", {})["holds"]
+    assert (hold["receipt"], hold["holder"], hold["pledgee"]) == (70, 70, 71)
+    commit_act({"lift": 70})
+    for portfolio in portfolios:
+        path, body = f"/v1/accounts/{portfolio['account']}/changes", {"cursor": portfolio["cursor"]}
+        causes = [change["cause"] for change in gateway.call_route(f"POST {path}", body)["changes"]]
+        assert (causes[0], causes[-1]) == ("hold", "restored_pledge")
 
 
 def test_list_exactly_the_changes_of_a_holder_in_pages(gateway: Gateway) -> None:
@@ -262,7 +297,7 @@ def test_refuse_bad_calls(gateway: Gateway) -> None:
         ("POST /v1/requests/submit", signed | {"request": "00"}, 400, "prepared"),
         ("POST /v1/checks/collateral", {"receipts": [], "pledgee": 1}, 400, "1 to 4096"),
         ("POST /v1/proofs", {"receipts": [0] * 4_097}, 413, "1 to 4096"),
-        ("POST /v1/deals/show", {"deal_file": " " * 2**20}, 413, "1048576 bytes"),
+        ("POST /v1/deals/show", {"deal_file": " " * 2**25}, 413, "1048576 bytes"),
         ("GET /v1/receipts/x", None, 400, "Cannot parse"),
         ("GET /v1/receipts/1?period=1", None, 400, "query"),
         ("GET /v1/requests/submit", None, 405, "GET"),

@@ -94,7 +94,12 @@ pub async fn create_draft(
         &options,
     )
     .await?;
-    let review = review_deal(&gateway.client, &file, ProofTarget::Latest).await?;
+    review_draft(&gateway, &file).await
+}
+
+/// Refuses a draft that the state would reject.
+pub async fn review_draft(gateway: &Gateway, file: &DealFile) -> ApiResult<Json<DraftedDeal>> {
+    let review = review_deal(&gateway.client, file, ProofTarget::Latest).await?;
     if let Some(obstacle) = &review.obstacle {
         return Err(ApiError::new(
             ErrorCode::Refused,
@@ -102,7 +107,7 @@ pub async fn create_draft(
         ));
     }
     Ok(Json(DraftedDeal {
-        deal_file: format_file(&file),
+        deal_file: format_file(file),
         review,
     }))
 }

@@ -29,6 +29,7 @@ use crate::error::{ApiError, ApiResult, ErrorCode};
 /// The largest integer that every JSON library reads exactly.
 pub const MAX_INTEGER: u64 = (1 << 53) - 1;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
 const CHUNK_BYTES: usize = 64 << 10;
 const QUEUED_CHUNK_COUNT: usize = 4;
 
@@ -79,6 +80,9 @@ async fn read_body(request: Request, max_bytes: usize) -> ApiResult<Vec<u8>> {
     while let Some(chunk) = chunks.next().await {
         bytes.extend_from_slice(&chunk.map_err(ApiError::from_malformed)?);
         if bytes.len() > max_bytes {
+            // A caller whose upload is cut off would miss the error, and repeat the call.
+            let discard_rest = async { while let Some(Ok(_)) = chunks.next().await {} };
+            timeout(DISCARD_TIMEOUT, discard_rest).await.ok();
             let message = format!("expected a body of at most {max_bytes} bytes");
             return Err(ApiError::new(ErrorCode::TooLarge, message));
         }

@@ -143,7 +143,9 @@ impl From<WorkflowError> for ApiError {
             WorkflowError::InvalidInput(_) | WorkflowError::InvalidParts(_) => {
                 Self::from_malformed(error)
             }
-            WorkflowError::RefusedDeal(_) => Self::new(ErrorCode::Refused, error),
+            WorkflowError::RefusedDeal(_) | WorkflowError::NoRegistrar => {
+                Self::new(ErrorCode::Refused, error)
+            }
             error => Self::from_internal(error),
         }
     }

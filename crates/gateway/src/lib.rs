@@ -15,6 +15,7 @@ mod error;
 mod operations;
 mod outcomes;
 mod receipts;
+mod registrar;
 mod requests;
 mod routes;
 mod submissions;

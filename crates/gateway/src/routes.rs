@@ -19,7 +19,7 @@ use crate::{
     deals,
     endpoint::{Input, Output},
     error::{ApiError, ApiResult, ErrorCode},
-    receipts, requests,
+    receipts, registrar, requests,
     token::BearerToken,
     webhooks::WebhookEvent,
 };
@@ -127,6 +127,10 @@ impl RouteList {
             "Build the request with which any account commits a signed deal");
         self.add_route(("POST /v1/deals/prepare-withdrawal", "prepareWithdrawal"), deals::prepare_withdrawal,
             "Build the request with which a party that has not locked ends a deal");
+        self.add_route(("POST /v1/registrar/draft", "draftActs"), registrar::create_draft,
+            "Draft acts of the registrar, as a deal for its officers to sign");
+        self.add_route(("POST /v1/registrar/show", "showOrders"), registrar::show_orders,
+            "State from proofs who the registrar is, what it holds and what it has announced");
         self.add_route(("GET /v1/webhooks", "listWebhooks"), accounts::list_webhooks,
             "The progress of all webhooks");
         self.add_route(("GET /v1/webhooks/{name}", "getWebhook"), accounts::get_webhook,

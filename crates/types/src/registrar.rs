@@ -59,7 +59,7 @@ impl Appointment {
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
-#[serde(rename_all = "snake_case")]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum RegistrarAction {
     /// Holds the receipt until a further act, and cancels its pending transfer or voiding.
     Hold(ReceiptId),
