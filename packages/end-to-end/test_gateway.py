@@ -211,13 +211,6 @@ def test_sell_a_part_and_withdraw_from_another_deal(gateway: Gateway) -> None:
 
 
 def test_hold_and_lift_as_the_registrar(gateway: Gateway) -> None:
-    def commit_act(action: JsonObject) -> None:
-        draft = gateway.call_route("POST /v1/registrar/draft", order | {"actions": [action]})
-        first = sign_deal(gateway, draft["deal_file"], 72, officer=73)
-        second = sign_deal(gateway, first["deal_file"], 72, officer=74)
-        assert (first["is_approved"], second["is_approved"]) == (False, True)
-        gateway.call_route("POST /v1/deals/submit", {"deal_file": second["deal_file"]})
-
     order: JsonObject = {"order": "ab" * 32}
     keys = [gateway.describe_signer(officer)["public_key"] for officer in (73, 74)]
     for key in keys:
@@ -227,19 +220,30 @@ def test_hold_and_lift_as_the_registrar(gateway: Gateway) -> None:
     options = ["--account=72", f"--keys={','.join(keys)}", "--delay=1d"]
     approve_change(gateway.devnet, "registrar", *options)
     gateway.commit_operation(70, "pledge", 70, to=71)
-    paths = [f"GET /v1/accounts/{account}/portfolio" for account in (70, 71)]
+    gateway.commit_operation(70, "pledge", 170, to=75)
     with ThreadPoolExecutor() as pool:
+        paths = [f"GET /v1/accounts/{account}/portfolio" for account in (70, 71)]
         portfolios = list(pool.map(gateway.call_route, paths))
 
-    commit_act({"hold": 70})
-    gateway.call_route("POST /v1/checks/collateral", {"receipts": [70], "pledgee": 71}, 409)
-    (hold,) = gateway.call_route("POST /v1/registrar/show", {})["holds"]
-    assert (hold["receipt"], hold["holder"], hold["pledgee"]) == (70, 70, 71)
-    commit_act({"lift": 70})
-    for portfolio in portfolios:
-        path, body = f"/v1/accounts/{portfolio['account']}/changes", {"cursor": portfolio["cursor"]}
-        causes = [change["cause"] for change in gateway.call_route(f"POST {path}", body)["changes"]]
-        assert (causes[0], causes[-1]) == ("hold", "restored_pledge")
+    actions = [{"hold": 70}, {"hold": 170}, {"hold": 270}, {"lift": 70}]
+    draft = gateway.call_route("POST /v1/registrar/draft", order | {"actions": actions})
+    first = sign_deal(gateway, draft["deal_file"], 72, officer=73)
+    second = sign_deal(gateway, first["deal_file"], 72, officer=74)
+    assert (first["is_approved"], second["is_approved"]) == (False, True)
+    gateway.call_route("POST /v1/deals/submit", {"deal_file": second["deal_file"]})
+    gateway.call_route("POST /v1/checks/collateral", {"receipts": [170], "pledgee": 75}, 409)
+    holds = gateway.call_route("POST /v1/registrar/show", {})["holds"]
+    assert [(hold["receipt"], hold["pledgee"]) for hold in holds] == [(170, 75), (270, None)]
+
+    def list_causes(portfolio: JsonObject) -> list[tuple[int, str]]:
+        path, cursor = f"POST /v1/accounts/{portfolio['account']}/changes", portfolio["cursor"]
+        changes = gateway.call_route(path, {"cursor": cursor})["changes"]
+        return list(dict.fromkeys((change["receipt"], change["cause"]) for change in changes))
+
+    held, restored = [(70, "hold"), (170, "hold"), (270, "hold")], (70, "restored_pledge")
+    assert list_causes(portfolios[0]) == [*held, (70, "lift"), restored]
+    # A hold does not name the pledgee.
+    assert list_causes(portfolios[1]) == [held[0], restored]
 
 
 def test_list_exactly_the_changes_of_a_holder_in_pages(gateway: Gateway) -> None:

@@ -2,15 +2,17 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use vidalia_types::{
-    Height, Period, ReceiptId, SiteId,
-    queries::{Change, ChangePage, PageQuery, SuspendedSites, get_cursor_height},
+    AccountId, Height, Period, ReceiptId, SiteId,
+    queries::{Change, ChangeKind, ChangePage, PageQuery, SuspendedSites, get_cursor_height},
 };
 use vidalia_verify::{AccountTracker, PortfolioProof, SiteChange};
 
 use crate::{Client, ProofTarget, ReadError, listings::build_changes_path, transport::WAIT_MS};
 
 const PAGE_LENGTH: usize = 1_000;
+const MAX_CONCURRENT_LOOKUPS: usize = 8;
 
 /// What has happened to a tracked account since the previous poll.
 #[derive(Clone, Debug)]
@@ -29,6 +31,14 @@ pub struct Reconciliation {
     pub mismatches: Vec<ReceiptId>,
     /// The suspensions and resumptions that no poll has reported.
     pub site_changes: Vec<SiteChange>,
+}
+
+/// The receipts of its account that a tracker has at least.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TrackedReceipts {
+    All,
+    /// Only a registrar's hold changes one of the others without naming the account.
+    PledgedToOthers,
 }
 
 impl Client {
@@ -56,8 +66,13 @@ impl Client {
     ) -> Result<Vec<Change>, ReadError> {
         self.wait_for_change(tracker).await;
         let (last_height, period) = self.fetch_height_and_period(ProofTarget::Current).await?;
-        self.advance_tracker(tracker, (last_height, period), usize::MAX)
-            .await
+        self.advance_tracker(
+            tracker,
+            (last_height, period),
+            usize::MAX,
+            TrackedReceipts::All,
+        )
+        .await
     }
 
     /// Advances `tracker` to a current portfolio proof, compares the two, and restarts `tracker` at
@@ -75,6 +90,7 @@ impl Client {
                 tracker,
                 (proof.state.height, Some(proof.checkpoint.period)),
                 usize::MAX,
+                TrackedReceipts::All,
             )
             .await?;
         let reported_sites = tracker.suspended_sites.clone();
@@ -121,6 +137,7 @@ impl Client {
         tracker: &mut AccountTracker,
         (last_height, period): (Height, Option<Period>),
         change_count: usize,
+        tracked: TrackedReceipts,
     ) -> Result<Vec<Change>, ReadError> {
         if get_cursor_height(tracker.cursor) > last_height.get_next() {
             // The operators refuse such a cursor if it is of lost blocks.
@@ -146,11 +163,76 @@ impl Client {
             let page = self
                 .fetch_changes_since(query, advanced.cursor_period, filter.clone(), last_height)
                 .await?;
+            if tracked == TrackedReceipts::PledgedToOthers {
+                self.add_held_collateral(&mut advanced, &page).await?;
+            }
             changes.extend(advanced.apply_filtered_page(page, &filter));
             advanced.cursor_period = period;
             filter = advanced.extend_filter(&filter);
         }
         *tracker = advanced;
         Ok(changes)
+    }
+
+    /// Adds the untracked receipts that the account has in pledge when `page` puts them on hold.
+    async fn add_held_collateral(
+        &self,
+        tracker: &mut AccountTracker,
+        page: &ChangePage,
+    ) -> Result<(), ReadError> {
+        let (account, mut named_ids, mut lookups) = (tracker.account, BTreeSet::new(), Vec::new());
+        for change in &page.changes {
+            // After an earlier change of the page, the tracker knows the receipt if it must.
+            if let Some(id) = change.receipt
+                && named_ids.insert(id)
+                && change.kind == ChangeKind::Enforce
+                && change.order.is_some()
+                && !tracker.receipts.contains_key(&id)
+            {
+                lookups.push(self.find_prior_pledge(id, change, account));
+            }
+        }
+        let pledges: Vec<_> = stream::iter(lookups)
+            .buffered(MAX_CONCURRENT_LOOKUPS)
+            .try_collect()
+            .await?;
+        (pledges.into_iter().flatten()).for_each(|hold| tracker.add_enforced_pledge(hold));
+        Ok(())
+    }
+
+    /// Returns `change` of receipt `id`, unless the history shows that `pledgee` did not have that
+    /// receipt in pledge before it. So with a pruned history, a lender hears of a foreign hold too.
+    async fn find_prior_pledge<'a>(
+        &self,
+        id: ReceiptId,
+        change: &'a Change,
+        pledgee: AccountId,
+    ) -> Result<Option<&'a Change>, ReadError> {
+        let (mut cursor, mut previous) = (None, None);
+        loop {
+            let query = PageQuery {
+                cursor,
+                limit: Some(PAGE_LENGTH),
+            };
+            let page = match self
+                .fetch_receipt_changes_since(id, query, None, change.height)
+                .await
+            {
+                Err(ReadError::Refused(_)) => return Ok(Some(change)),
+                result => result?,
+            };
+            let mut earlier = page
+                .changes
+                .into_iter()
+                .filter(|earlier| earlier.cursor < change.cursor);
+            previous = earlier.next_back().or(previous);
+            if !page.has_more {
+                let is_pledged = previous.map_or(page.first_height > Height(1), |previous| {
+                    previous.pledgee == Some(pledgee)
+                });
+                return Ok(is_pledged.then_some(change));
+            }
+            cursor = Some(page.next_cursor);
+        }
     }
 }

@@ -54,7 +54,7 @@ mod throughput_window;
 mod title;
 mod transport;
 
-pub use account_feed::{AccountUpdate, Reconciliation};
+pub use account_feed::{AccountUpdate, Reconciliation, TrackedReceipts};
 pub use block_proofs::{BlockQuery, ProvedWrite, VerifiedBlockProof};
 pub use client::{Client, ClientOptions, get_unix_ms};
 pub use clock::ClockOffset;

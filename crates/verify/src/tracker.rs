@@ -88,6 +88,22 @@ impl AccountTracker {
         }
     }
 
+    /// Tracks the receipt of `enforcement` as pledged to the account, until that change is applied.
+    pub fn add_enforced_pledge(&mut self, enforcement: &Change) {
+        self.receipts
+            .extend(build_template(enforcement).map(|template| {
+                let version = enforcement.version.unwrap_or_default().wrapping_sub(1);
+                (
+                    template.id,
+                    Receipt {
+                        pledgee: Some(self.account),
+                        version,
+                        ..template
+                    },
+                )
+            }));
+    }
+
     /// Records that exactly the `suspended` sites are, and returns those of tracked receipts whose
     /// standing has changed, in order of id.
     pub fn apply_suspended_sites(&mut self, suspended: &BTreeSet<SiteId>) -> Vec<SiteChange> {

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
-use vidalia_client::{Client, ProofTarget, ReadError};
+use vidalia_client::{Client, ProofTarget, ReadError, TrackedReceipts};
 use vidalia_types::{
     AccountId, Height, Period, Receipt, SiteId,
     api::{ErrorCode, ErrorResponse},
@@ -117,7 +117,12 @@ impl AccountCursor {
             client.fetch_height_and_period(target).await?,
         );
         let changes = match client
-            .advance_tracker(&mut tracker, end, PAGE_CHANGE_COUNT)
+            .advance_tracker(
+                &mut tracker,
+                end,
+                PAGE_CHANGE_COUNT,
+                TrackedReceipts::PledgedToOthers,
+            )
             .await
         {
             Err(ReadError::Refused(error))

@@ -21,8 +21,8 @@ use vidalia_system::shutdown::listen_for_shutdown;
 
 use super::registry::RegistryArguments;
 
-/// One client address gets a quarter of these.
-const MAX_CONNECTIONS: NonZero<u32> = NonZero::new(65_536).unwrap();
+/// Exceeds the limits on calls in progress. A further connection evicts an old one.
+const MAX_CONNECTIONS: NonZero<u32> = NonZero::new(16_384).unwrap();
 
 #[derive(Debug, clap::Args)]
 pub struct GatewayArguments {
