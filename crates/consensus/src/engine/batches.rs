@@ -97,28 +97,6 @@ impl Consensus {
         u64::from(self.is_execution_behind()) * self.context.timing.slow_round_ms
     }
 
-    /// Updates the two estimates of flow control: the rate of the own link, and that of the quorum.
-    pub(super) fn update_flow_control(&mut self, now_ms: u64) {
-        let queue_ms = self.latency.compute_queue_delay_ms(&self.context, now_ms);
-        self.context.uplink.update_rate(now_ms, queue_ms);
-        self.own_lane
-            .record_queue_delay(&self.context, now_ms, queue_ms);
-        let delay_ms = (self.scheduler).measure_delay_ms(&self.context, now_ms, &self.lanes);
-        let has_queue = delay_ms > self.context.timing.max_verification_delay_ms
-            || self.is_execution_behind()
-            || self.pacer.is_limiting();
-        let observed = (self.lanes.processed_bytes, has_queue);
-        (self.capacity).update_estimate(&mut self.context, now_ms, &self.peers, observed);
-    }
-
-    /// A leader halves its interval while requests wait, unless processors are what they wait for.
-    pub(super) fn update_pace(&mut self) {
-        if let Some(leader) = &mut self.leader {
-            leader.is_busy =
-                self.lanes.has_pending_batches() && !self.capacity.is_limited(&self.context);
-        }
-    }
-
     pub(super) fn start_verification(&mut self, now: Now) {
         let now_ms = now.monotonic_ms;
         let preparation_ms =

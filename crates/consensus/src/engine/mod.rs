@@ -2,6 +2,7 @@
 
 mod batches;
 mod certificates;
+mod flow_control;
 mod handover;
 mod messages;
 mod newcomer;
@@ -19,6 +20,7 @@ use vidalia_types::{
     ParsedBatch, Period, Round, SafetyState, View, split_payload,
 };
 
+use self::flow_control::Shedding;
 use crate::{
     Action, Body, LocalOperator, MAX_UNEXECUTED_BLOCKS, Progress, VotedBlock,
     chain::Chain,
@@ -125,8 +127,7 @@ pub struct Consensus {
     executed_height: Height,
     execution_delay: ExecutionDelay,
     pacer: CheckpointPacer,
-    /// Whether an honest member's commits are so far ahead that clients are served sooner there.
-    is_lagging: bool,
+    shedding: Shedding,
     /// The leader that gets a report in the packet of the next durable vote.
     unsynced_report: Option<usize>,
     /// The same, once that vote is sent.
@@ -194,7 +195,7 @@ impl Consensus {
             next_fork_reports_ms: BTreeMap::new(),
             execution_delay: ExecutionDelay::default(),
             pacer: CheckpointPacer::default(),
-            is_lagging: false,
+            shedding: Shedding::default(),
             unsynced_report: None,
             due_report: None,
             executed_height: start.position.height,
@@ -313,42 +314,6 @@ impl Consensus {
         now.monotonic_ms >= self.own_lane.get_deadline_ms()
     }
 
-    /// Returns the bytes of requests that the own lane can admit now.
-    pub fn compute_admission_budget(&self, now: Now) -> usize {
-        let own = (self.context.own_member).filter(|_| self.is_voting() && !self.is_lagging);
-        own.map_or(0, |own| {
-            self.own_lane.compute_budget(
-                &self.context,
-                now.monotonic_ms,
-                (&self.lanes, &self.scheduler),
-                own,
-            )
-        })
-    }
-
-    /// Returns the part of `compute_admission_budget` that waits unbatched.
-    pub fn get_backlog_limit(&self) -> usize {
-        OwnLane::compute_backlog_limit(&self.context, &self.lanes)
-            .min(self.context.limits.backlog_bytes)
-    }
-
-    /// Returns one lane's equal share of the ordering rate.
-    pub fn get_lane_bytes_per_second(&self) -> u64 {
-        self.context.limits.share_bytes_per_second
-    }
-
-    /// Returns whether the link has room for a response to `peer`, which need not be a member.
-    pub fn may_respond(&self, peer: OperatorId) -> bool {
-        let member = self.context.committee.find_index(peer);
-        self.has_ended() || self.context.uplink.may_respond(&member)
-    }
-
-    /// Records a response of `byte_count` that another component sends to `peer`.
-    pub fn record_response(&mut self, peer: OperatorId, byte_count: usize) {
-        let member = self.context.committee.find_index(peer);
-        self.context.uplink.record_response(member, byte_count);
-    }
-
     /// Submits to `next`, the following epoch, the own requests that this epoch did not order.
     pub fn transfer_requests(&self, next: &mut Self) {
         let lane = self.context.own_member.map(|own| &self.lanes.lanes[own]);
@@ -394,12 +359,6 @@ impl Consensus {
     /// Returns whether execution is close to the highest certificate that this operator knows.
     pub fn is_caught_up(&self) -> bool {
         self.get_backlog_blocks() <= MAX_UNEXECUTED_BLOCKS / 2 && self.is_near_commit()
-    }
-
-    fn is_execution_behind(&self) -> bool {
-        self.execution_delay
-            .get_wait_ms(self.last_poll.monotonic_ms)
-            > self.context.timing.max_execution_delay_ms
     }
 
     fn get_backlog_blocks(&self) -> u64 {
@@ -554,18 +513,7 @@ impl Consensus {
         if now_ms >= self.next_report_scan_ms {
             self.next_report_scan_ms = now_ms + self.context.timing.report_scan_ms;
             self.lanes.scan_reports(&self.context, now_ms, &self.peers);
-            let max_height =
-                Height(self.executed_height.0 + self.context.limits.max_backlog_blocks);
-            let reports = (self.peers).iterate_live(now_ms, self.context.timing.max_report_age_ms);
-            let delays_ms = reports.map(|(_, progress)| progress.execution_delay_ms);
-            let (timing, fault_limit) = (
-                &self.context.timing,
-                self.context.committee.get_fault_limit(),
-            );
-            self.is_lagging =
-                (self.execution_delay).update_shedding(timing, now_ms, fault_limit, delays_ms)
-                    || self.chain.committed.height > max_height
-                    || self.is_honest_member_above(now_ms, max_height);
+            self.update_lagging(now_ms);
         }
         if self.is_ordering() {
             self.send_new_view(now_ms);

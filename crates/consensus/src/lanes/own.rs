@@ -48,8 +48,6 @@ fn get_sequence(batch: &ParsedBatch) -> u64 {
 
 pub(crate) struct OwnLane {
     pub backlog: Backlog,
-    /// Since when the link or the core is so far behind that clients are served sooner elsewhere.
-    congestion_start_ms: Option<u64>,
     /// The new batches that are not durable yet, with their weights.
     unsynced: VecDeque<(Arc<ParsedBatch>, usize)>,
     /// The logged batches of an earlier instance that are not in the lane yet, by sequence.
@@ -63,7 +61,6 @@ impl OwnLane {
     pub fn new(recent: SharedRequests, first_cut_ms: u64) -> Self {
         Self {
             backlog: Backlog::new(recent),
-            congestion_start_ms: None,
             unsynced: VecDeque::new(),
             restored: VecDeque::new(),
             first_cut_ms,
@@ -154,12 +151,6 @@ impl OwnLane {
         true
     }
 
-    /// Records the result of `Latency::compute_queue_delay_ms`.
-    pub fn record_queue_delay(&mut self, context: &Context, now_ms: u64, queue_ms: u64) {
-        self.congestion_start_ms = (queue_ms > context.timing.timeout_ms / 2)
-            .then(|| self.congestion_start_ms.unwrap_or(now_ms));
-    }
-
     /// Returns the backlog beyond which the link makes a client wait longer than another operator would.
     /// It is short if the link limits a lane that has far more in flight than the average one.
     pub fn compute_backlog_limit(context: &Context, lanes: &Lanes) -> usize {
@@ -182,17 +173,7 @@ impl OwnLane {
         (lanes, scheduler): (&Lanes, &Scheduler),
         own: usize,
     ) -> usize {
-        let (lane, limits) = (&lanes.lanes[own], &context.limits);
-        let is_stalled = (lane.get_head())
-            .is_some_and(|head| now_ms > head.held_ms + context.timing.max_waiting_ms);
-        let is_draining = (lane.find_commit(lane.committed_sequence))
-            .is_some_and(|commit| now_ms < commit.time_ms + context.timing.timeout_ms);
-        // A lasting queue may be the whole network's, and shows in the age of the own batches otherwise.
-        let is_congested = (self.congestion_start_ms)
-            .is_some_and(|ms| now_ms < ms + context.timing.max_waiting_ms);
-        if (is_stalled && !is_draining) || is_congested || lane.is_forked(now_ms) {
-            return 0;
-        }
+        let limits = &context.limits;
         let max_bytes = self.compute_sendable_bytes(context, now_ms, (lanes, scheduler), own)
             + limits.backlog_bytes;
         let max_bytes = max_bytes.min(Self::compute_backlog_limit(context, lanes));

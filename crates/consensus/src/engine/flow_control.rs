@@ -1,0 +1,118 @@
+//! Connects the parts of flow control, and decides whether the own lane admits requests.
+//!
+//! | Measured | By | It limits |
+//! |---|---|---|
+//! | The rate of the own link | `UplinkController` | own batches and responses |
+//! | The rate of a quorum, and the duration of rounds | `Capacity` | the window and the backlog, in `LaneLimits` |
+//! | The own execution | `ExecutionDelay` | the window, which closes, and the own clients |
+//! | The rate of checkpoints | `CheckpointPacer` | blocks |
+//!
+//! A request passes three queues: the backlog of its owner (`OwnLane`), the verification by each
+//! receiver (`Scheduler`), and the choice of the leader (`Selector`). The window bounds the last two,
+//! so any excess waits in the first, where it can still be refused or dropped.
+
+use vidalia_types::{Height, Now, OperatorId};
+
+use super::Consensus;
+use crate::lanes::OwnLane;
+
+/// Why clients are served sooner elsewhere.
+#[derive(Default)]
+pub(super) struct Shedding {
+    /// Whether execution is far behind that of the peers, or behind the commits.
+    is_lagging: bool,
+    /// Since when most round trips have waited for the own link or core.
+    congestion_start_ms: Option<u64>,
+}
+
+impl Consensus {
+    /// Returns the bytes of requests that the own lane can admit now.
+    pub fn compute_admission_budget(&self, now: Now) -> usize {
+        let now_ms = now.monotonic_ms;
+        let own = (self.context.own_member).filter(|own| !self.is_lane_closed(now_ms, *own));
+        own.map_or(0, |own| {
+            let queues = (&self.lanes, &self.scheduler);
+            (self.own_lane).compute_budget(&self.context, now_ms, queues, own)
+        })
+    }
+
+    /// Returns whether another operator would commit a request sooner than the lane `own`.
+    fn is_lane_closed(&self, now_ms: u64, own: usize) -> bool {
+        let (lane, timing) = (&self.lanes.lanes[own], &self.context.timing);
+        let is_stalled =
+            (lane.get_head()).is_some_and(|head| now_ms > head.held_ms + timing.max_waiting_ms);
+        let is_draining = (lane.find_commit(lane.committed_sequence))
+            .is_some_and(|commit| now_ms < commit.time_ms + timing.timeout_ms);
+        // A lasting queue may be the whole network's, and shows in the age of the own batches otherwise.
+        let is_congested = (self.shedding.congestion_start_ms)
+            .is_some_and(|ms| now_ms < ms + timing.max_waiting_ms);
+        !self.is_voting()
+            || self.shedding.is_lagging
+            || is_congested
+            || (is_stalled && !is_draining)
+            || lane.is_forked(now_ms)
+    }
+
+    /// Returns the part of `compute_admission_budget` that waits unbatched.
+    pub fn get_backlog_limit(&self) -> usize {
+        OwnLane::compute_backlog_limit(&self.context, &self.lanes)
+            .min(self.context.limits.backlog_bytes)
+    }
+
+    /// Returns one lane's equal share of the ordering rate.
+    pub fn get_lane_bytes_per_second(&self) -> u64 {
+        self.context.limits.share_bytes_per_second
+    }
+
+    /// Returns whether the link has room for a response to `peer`, which need not be a member.
+    pub fn may_respond(&self, peer: OperatorId) -> bool {
+        let member = self.context.committee.find_index(peer);
+        self.has_ended() || self.context.uplink.may_respond(&member)
+    }
+
+    /// Records a response of `byte_count` that another component sends to `peer`.
+    pub fn record_response(&mut self, peer: OperatorId, byte_count: usize) {
+        let member = self.context.committee.find_index(peer);
+        self.context.uplink.record_response(member, byte_count);
+    }
+
+    pub(super) fn is_execution_behind(&self) -> bool {
+        self.execution_delay
+            .get_wait_ms(self.last_poll.monotonic_ms)
+            > self.context.timing.max_execution_delay_ms
+    }
+
+    pub(super) fn update_lagging(&mut self, now_ms: u64) {
+        let (timing, limits) = (&self.context.timing, &self.context.limits);
+        let max_height = Height(self.executed_height.0 + limits.max_backlog_blocks);
+        let reports = self.peers.iterate_live(now_ms, timing.max_report_age_ms);
+        let delays_ms = reports.map(|(_, progress)| progress.execution_delay_ms);
+        let fault_limit = self.context.committee.get_fault_limit();
+        self.shedding.is_lagging =
+            (self.execution_delay).update_shedding(timing, now_ms, fault_limit, delays_ms)
+                || self.chain.committed.height > max_height
+                || self.is_honest_member_above(now_ms, max_height);
+    }
+
+    /// Updates the two estimates of flow control: the rate of the own link, and that of the quorum.
+    pub(super) fn update_flow_control(&mut self, now_ms: u64) {
+        let queue_ms = self.latency.compute_queue_delay_ms(&self.context, now_ms);
+        self.context.uplink.update_rate(now_ms, queue_ms);
+        self.shedding.congestion_start_ms = (queue_ms > self.context.timing.timeout_ms / 2)
+            .then(|| self.shedding.congestion_start_ms.unwrap_or(now_ms));
+        let delay_ms = (self.scheduler).measure_delay_ms(&self.context, now_ms, &self.lanes);
+        let has_queue = delay_ms > self.context.timing.max_verification_delay_ms
+            || self.is_execution_behind()
+            || self.pacer.is_limiting();
+        let observed = (self.lanes.processed_bytes, has_queue);
+        (self.capacity).update_estimate(&mut self.context, now_ms, &self.peers, observed);
+    }
+
+    /// A leader halves its interval while requests wait, unless processors are what they wait for.
+    pub(super) fn update_pace(&mut self) {
+        if let Some(leader) = &mut self.leader {
+            leader.is_busy =
+                self.lanes.has_pending_batches() && !self.capacity.is_limited(&self.context);
+        }
+    }
+}
