@@ -34,6 +34,11 @@ The two steps take about as long as each other, because each waits for a block. 
 acknowledgment would save the second step. It was not used, because the same screen opens days later from the list of
 requests and then needs a nonce anyway, and the verdict is already shown after the first step.
 
+## Checks outside the suite
+
+One enrolment and one partial sale each passed in Firefox 157, and in Chromium over HTTPS with operators behind a TLS proxy.
+A PDF of a real portfolio of 5,310 receipts had every row on 178 pages. No real phone, camera or Safari was available.
+
 ## What went wrong
 
 - The port refused a loan reference of 129 bytes, as the ledger does. The shared vectors showed that the command line's check

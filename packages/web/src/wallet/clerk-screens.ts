@@ -137,7 +137,7 @@ async function checkTicket(wallet: BoundWallet, ticket: Ticket) {
         )
       : ui.createBanner("neutral", "This ticket was already issued", "It was not issued again.");
     const cards = holdings.map((holding) => createReceiptCard(holding, wallet));
-    ui.showReview("Ticket not issued again", banner, ...cards, createProofNote(state));
+    ui.showOverlay("Repeated ticket", "Back to the form", banner, ...cards, createProofNote(state));
     return undefined;
   }
   if (ticket.holder >= state.accounts.size)

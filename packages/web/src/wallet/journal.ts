@@ -78,9 +78,11 @@ export async function resolveRequest(
 ): Promise<RequestEntry> {
   if (isFinal(entry)) return entry;
   const answered = await fetchOutcome(ledger, entry);
-  if (isFinal(answered)) return store.updateRequest(answered);
+  // A failed write must not hide the outcome. The stored request is then resolved again.
+  const storeOutcome = (outcome: RequestEntry) => store.updateRequest(outcome).catch(() => outcome);
+  if (isFinal(answered)) return storeOutcome(answered);
   if (!(await tryProveExpiry(ledger, entry)))
     return (await store.readRequest(entry.sequence)) ?? entry;
   // The registry answers now. If it has pruned the outcome, that must not block the wallet for ever.
-  return store.updateRequest(await fetchOutcome(ledger, { ...entry, state: "unknown" }));
+  return storeOutcome(await fetchOutcome(ledger, { ...entry, state: "unknown" }));
 }

@@ -199,8 +199,8 @@ export function createCopyField(label: string, text: string): HTMLElement {
   return createGroup(field, createButton("Copy", copyText, "button secondary"), note);
 }
 
-/** Shows a review above the current screen, whose form keeps its values if the user cancels. */
-export function showReview(title: string, ...content: Content[]): void {
+/** Covers the current screen, whose form keeps its values if the user returns to it. */
+export function showOverlay(title: string, returnLabel: string, ...content: Content[]): void {
   const previous = [...getElement("screen").children];
   const cancelReview = () => {
     // This button is one of the busy ones.
@@ -212,6 +212,10 @@ export function showReview(title: string, ...content: Content[]): void {
     title,
     undefined,
     ...content,
-    createButton("Cancel", cancelReview, "button secondary"),
+    createButton(returnLabel, cancelReview, "button secondary"),
   );
+}
+
+export function showReview(title: string, ...content: Content[]): void {
+  showOverlay(title, "Cancel", ...content);
 }

@@ -97,6 +97,14 @@ async function sendNothingUnstored(): Promise<void> {
   await tapControl(page, "Confirm");
   await waitForText(page, /This did not work/);
   assert.deepEqual([sent.size, (await live.fetchReceipt(ids[0])).version], [0, 0]);
+  // An outcome is shown although the disk fails after the request was sent.
+  await page.reload();
+  await reviewSale(page, ids[0], "100");
+  await page.evaluate(
+    "void (IDBObjectStore.prototype.put = () => { throw new Error('disk full'); })",
+  );
+  await tapControl(page, "Confirm");
+  await waitForText(page, SOLD);
 }
 
 /** Each lie is told by the first operator that is asked on its route, which is one fault at a time. */
