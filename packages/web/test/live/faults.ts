@@ -170,6 +170,12 @@ async function showNoForgedFact(): Promise<void> {
 async function sellWithWrongClock(errorMs: number): Promise<void> {
   const { page, ids } = await live.enrolFarmer(1);
   await page.addInitScript(`{ const now = Date.now; Date.now = () => now() + ${errorMs}; }`);
+  // A client that takes the period for a future one would wait for this silent operator.
+  let silentOrigin: string | undefined;
+  await page.route(/\/portfolio/, async (route) => {
+    const { origin } = new URL(route.request().url());
+    if ((silentOrigin ??= origin) !== origin) await route.continue();
+  });
   await page.reload();
   await waitForText(page, /Corn 1,000 bu/);
   await reviewSale(page, ids[0], "100");
