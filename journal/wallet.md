@@ -43,6 +43,8 @@ A PDF of a real portfolio of 5,310 receipts had every row on 178 pages. No real 
 
 - The port refused a loan reference of 129 bytes, as the ledger does. The shared vectors showed that the command line's check
   of a file accepts it, and only execution rejects it. The port now follows the file check.
+- The wallet first corrected the client's clock from each nonce's block. No test failed without that, also with a silent operator
+  (16 s instead of 13 s for a test with a slow clock), because the client measures its own offset. It was removed.
 - Chromium's fake camera gave frames of 2 by 2 pixels for a JPEG screenshot. The test writes a Y4M frame instead.
 - The first Cancel button worked while a confirmed request was still being signed, which would have sent a request
   that the user took for cancelled.

@@ -10,8 +10,6 @@ import {
   listHoldings,
 } from "vidalia-client";
 
-/** A smaller error of the device's clock is not corrected. */
-const MAX_CLOCK_ERROR_MS = 1_000;
 const TIMEOUT_MS = 12_000;
 
 export interface ProvedState {
@@ -23,21 +21,16 @@ export interface ProvedState {
 
 export class Ledger {
   readonly client: Client;
-  #clockOffsetMs = 0;
 
   constructor(registry: Registry) {
-    const getTimeMs = () => Date.now() + this.#clockOffsetMs;
-    this.client = new Client(registry, { getTimeMs, timeoutMs: TIMEOUT_MS });
+    this.client = new Client(registry, { timeoutMs: TIMEOUT_MS });
   }
 
   /** Proves up to 256 receipts in a block that includes everything before this call. */
   async proveState(ids: readonly bigint[] = []): Promise<ProvedState> {
-    const startMs = Date.now();
     const { proof } = await this.client.fetchBlockProof(ids);
-    const [blockMs, endMs] = [Number(proof.state.timestamp_ms), Date.now()];
-    const errorMs = blockMs - Math.min(Math.max(blockMs, startMs), endMs);
-    this.#clockOffsetMs = Math.abs(errorMs) > MAX_CLOCK_ERROR_MS ? errorMs : 0;
-    return { holdings: listHoldings(proof), state: proof.state, period: getPeriod(blockMs) };
+    const { state } = proof;
+    return { holdings: listHoldings(proof), state, period: getPeriod(state.timestamp_ms) };
   }
 
   /** Returns the keys, delegates and consent of `account` at the end of `period`. */

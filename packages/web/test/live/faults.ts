@@ -170,7 +170,7 @@ async function showNoForgedFact(): Promise<void> {
 async function sellWithWrongClock(errorMs: number): Promise<void> {
   const { page, ids } = await live.enrolFarmer(1);
   await page.addInitScript(`{ const now = Date.now; Date.now = () => now() + ${errorMs}; }`);
-  // A client that takes the period for a future one would wait for this silent operator.
+  // With a slow clock, the period seems to be a day ahead. That must not stop the failover.
   let silentOrigin: string | undefined;
   await page.route(/\/portfolio/, async (route) => {
     const { origin } = new URL(route.request().url());
