@@ -3,7 +3,7 @@
 ## Problem
 
 The packages committed 2,300 independent transfers a second, against a target of 5,000, and several
-commands failed at 2 Mbit/s. [The results](../docs/performance/clients.md) give the setup and the final
+commands failed at 2 Mbit/s. [The results](figures-clients.md) give the setup and the final
 runs. The machine was shared, at a load average of 30 to 100, so single runs differ by a third.
 
 ## Earlier runs

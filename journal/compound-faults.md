@@ -1,6 +1,6 @@
 # Compound faults on 100 machines
 
-The setup and the figures of 88b7e5e are in [the manual](../docs/performance/compound-faults.md). This is
+The setup and the figures of 88b7e5e are in [the manual](figures-compound-faults.md). This is
 how they came about. Each figure is one run, and the worst driver's submit-to-proof p99, with 8 million
 receipts. Most of these builds also logged every peer message. Many changes landed between two rows, so a row
 does not show what one of them gains; their own entries have simulated figures.

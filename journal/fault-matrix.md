@@ -4,7 +4,7 @@
 
 The simulator checks the promises under every fault, but not what a fault costs real processes in CPU time.
 `vidalia-testbed measure faults` runs each fault with 33 of 100 operators at 10,000 transfers/s.
-[The results](../docs/performance/one-machine.md#faults) give the setup and the latest run of each case.
+[The results](figures-one-machine.md#faults) give the setup and the latest run of each case.
 Figures here are the submit-to-proof p99 unless stated.
 
 ## Earlier results

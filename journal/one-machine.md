@@ -4,7 +4,7 @@
 
 The target is 30,000 transfers/s with 100 operator processes on 32 cores, each verifying every signature
 and syncing its log. That is 3 million verifications and executions per second, so one transfer may cost
-one operator 10.7 µs, everything included. [The results](../docs/performance/one-machine.md) give the
+one operator 10.7 µs, everything included. [The results](figures-one-machine.md) give the
 setup and the current figures. Other work ran on the machine at the lowest priority.
 
 ## Roofline
@@ -104,7 +104,7 @@ On 32 cores without IFMA, at 30,000/s offered, three alternating runs committed 
 
 ## After the fixes to release 0.1.0
 
-The commands are those of [one-machine.md](../docs/performance/one-machine.md), and every run is listed.
+The commands are those of [one-machine.md](figures-one-machine.md), and every run is listed.
 *Disturbed* means that compilers or simulators ran beside it. Times are in ms.
 
 | Build | Offered per second, duration | Committed per second | Unknown | Proof p99 | Maximum lag | Machine |

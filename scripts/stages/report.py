@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Prints where the time of one cluster run went; see docs/performance/stages.md."""
+"""Prints where the time of one cluster run went; see docs/benchmarks.md."""
 
 import argparse
 import json

@@ -8,12 +8,12 @@
 | Network | Five regions in a line, with round trips of 20 ms between neighbors and 80 ms between the ends. Operator `i` is in region `i mod 5`. |
 | Clocks | Not synchronized. After 100 minutes they were 149 ms behind to 126 ms ahead of the driver's, which adds to the lag. |
 | State | 80 million receipts with 128 bytes of terms, so 186 bytes each or 15 GB; 2 million accounts; pruned history; a snapshot every 120 s |
-| Load | [Skewed, with regional bursts](../testbed.md#load), at 30,000 transfers/s, from an 8-core machine in the middle region |
+| Load | [Skewed, with regional bursts](../docs/testbed.md#load), at 30,000 transfers/s, from an 8-core machine in the middle region |
 
 Signatures and `fsync` are always on, and each driver checks its own history against the five
 promises. Rows marked † and the first fault run are from commit `dcef69a`, the last change of behavior.
 Rows marked * and the second fault run are from `7e73b76` or `232fc81`. All other figures are from `9e35d00` or
-`786a4c3`, before [flow control](../protocol/consensus.md#flow-control). Times are in ms unless stated.
+`786a4c3`, before [flow control](../docs/protocol/consensus.md#flow-control). Times are in ms unless stated.
 
 `addresses` has one `HOST:PORT` line for each operator:
 
@@ -50,11 +50,11 @@ signed with its new share after 194 s.
 
 Resident memory was at most 5.07 GB. **It was not quite flat:** the median rose from 4.77 GB at minute 4
 to 4.91 GB at minute 28. The cause was that release's holdings index, whose array for each account kept spare
-capacity. [Execution and memory](execution.md#memory) has the current figures.
+capacity. [Execution and memory](figures-execution.md#memory) has the current figures.
 
 ## 33 faulty operators
 
-Start every operator with [benchmarks/cluster-faults.json](../../benchmarks/cluster-faults.json), and
+Start every operator with [benchmarks/cluster-faults.json](../benchmarks/cluster-faults.json), and
 add `--seconds 275 --faults` with that file to the load. Each fault lasts 10 s, onset included, and the
 next begins 5.3 s later. The two runs have that file's random set, and operators 40 to 72. Every transfer committed, without a violation.
 
@@ -93,11 +93,11 @@ These faults were applied from outside the process:
 Two conditions can exceed 4 s:
 
 - **Faulty leaders in a row.** Each costs 0.4 to 1.1 s, and a faulty leader has two faulty successors with a
-  probability of 10%. In [the independent check](../../journal/independent-check.md#repeat-after-the-last-fix) †, at
+  probability of 10%. In [the independent check](independent-check.md#repeat-after-the-last-fix) †, at
   10,000 transfers/s, three `send_to_subset` leaders gave a p99 of **5,285**.
 - **The 67th voter.** While 33 do not vote, one slow machine delays everything.
 
-[The journal](../../journal/reference-cluster.md) has the designs that were tried.
+[The journal](reference-cluster.md) has the designs that were tried.
 
 ## Outages
 
@@ -169,7 +169,7 @@ transfer, and the slowest machines have 13% of their CPU time left.
 
 ## Reads
 
-20 machines of 4 cores run [`vidalia-testbed read`](reads.md#load-generator) for 15 to 20 s beside
+20 machines of 4 cores run [`vidalia-testbed read`](figures-reads.md#load-generator) for 15 to 20 s beside
 30,000 transfers/s. In the mirror rows each also runs a `vidalia mirror`, which it reads over loopback.
 
 | Offered per second | Verified | Proof p99 | Writers: acknowledgment p99 in the worst second; maximum lag |

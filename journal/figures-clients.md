@@ -7,7 +7,7 @@
 The script starts 7 operators on loopback, with 470 bytes of terms for each receipt. It times whole
 processes, which read versions, sign each transfer and verify each acknowledgment.
 The figures are from commit `8913606`, on a 32-core AMD EPYC machine that other work kept at a load
-average of 60 to 85. [The journal](../../journal/client-throughput.md) has the earlier runs.
+average of 60 to 85. [The journal](client-throughput.md) has the earlier runs.
 
 ## Transfers per second
 
@@ -33,7 +33,7 @@ cause of the slowest run is unknown; it used no more CPU time than the others. N
 ## Live collateral checks
 
 A new client and 4 operators on loopback with 2 million receipts, on 32 cores at a load average of 50; the command's 20,000 at over 100.
-Each cell has the range of at least three runs, in seconds. [The journal](../../journal/block-proofs-in-the-interfaces.md) compares them with checkpoint proofs.
+Each cell has the range of at least three runs, in seconds. [The journal](block-proofs-in-the-interfaces.md) compares them with checkpoint proofs.
 
 | Receipts, by nonce | `collateral --block` | JavaScript | Python | Page |
 |---|---|---|---|---|
@@ -44,7 +44,7 @@ Each cell has the range of at least three runs, in seconds. [The journal](../../
 ## Calls with signed answers
 
 One call at a time to 10 operators of a debug build on loopback, with 1,000 receipts, on a 32-core AMD EPYC machine at a load average
-of 20 to 60. Each figure is the median of 9 calls; [the journal](../../journal/packages-signed-answers.md) has the method and release 0.2.0.
+of 20 to 60. Each figure is the median of 9 calls; [the journal](packages-signed-answers.md) has the method and release 0.2.0.
 
 | Call | HTTP calls | JavaScript: ms, CPU ms | Python: ms, CPU ms |
 |---|---|---|---|

@@ -11,7 +11,7 @@ least three runs on one core:
 
 | | AVX-512 with IFMA, shared machine | AVX2 and SHA-NI, idle machine |
 |---|---|---|
-| Signature in a batch of 1,024 | 4.3 to 5.4 us | [6.2 to 7.7 us](peers.md#request-signatures) |
+| Signature in a batch of 1,024 | 4.3 to 5.4 us | [6.2 to 7.7 us](figures-peers.md#request-signatures) |
 | Merkle updates a second, blocks of 3,000 | 498,000 to 978,000 | 391,000 to 448,000 |
 
     cargo run --release -p vidalia-crypto --example signature_benchmark
@@ -41,7 +41,7 @@ Run it with `--genesis` first. Portfolio counts take 11 to 12% of that time with
 | Setup, on a shared 32-core machine | Time |
 |---|---|
 | 2 cores, 11.9 million transfers after the snapshot (170 s at 70,000/s), until consensus starts; seven runs | 9.6 to 16.4 s |
-| One of four operators at 30,000/s, all cores, [until it signs](recovery.md); one run | 10.2 s |
+| One of four operators at 30,000/s, all cores, [until it signs](figures-recovery.md); one run | 10.2 s |
 
 A restart reads 0.6 to 1.5 GB of the snapshot. A virtual machine that
 returns free memory to its host adds up to 4 s of CPU time for each GB.
@@ -76,7 +76,7 @@ Calculated sizes of the ledger's parts:
 
 | Part | At 30,000/s | Grows with |
 |---|---|---|
-| Receipts and their tree | 3.2 GB | 40 bytes a receipt; in a [pruned chunk](../protocol/state.md#retired-receipts) 0.7, and up to 256 for an active one |
+| Receipts and their tree | 3.2 GB | 40 bytes a receipt; in a [pruned chunk](../docs/protocol/state.md#retired-receipts) 0.7, and up to 256 for an active one |
 | Holdings index | 0.4 GB | active receipts and pledges |
 | Accounts, portfolio counts and the terms tree | 0.36 GB | accounts and receipts |
 | Upper tree levels of 35 views | 0.2 GB | receipts, up to 0.3 GB |

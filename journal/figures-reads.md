@@ -9,7 +9,7 @@ other figures with release 0.1.0.
 ## Reads beside writes
 
 Two operators have 2 cores each, which other jobs also used (load average 50 to 85). The
-[read budget](../http-api.md#read-budget) follows idle time, so the verified rates vary with those jobs.
+[read budget](../docs/http-api.md#read-budget) follows idle time, so the verified rates vary with those jobs.
 Rates are for one operator: 1,500 checkpoints and 900 proofs a second are its share of the target among
 100. Calls over loopback are cheap, so these figures do not show that 100 machines reach the target.
 
@@ -55,7 +55,7 @@ is requested again within a period.
 
 One mirror, 4 million receipts with 64 bytes of terms, and 2,000 writes/s, with commit `b35f5df3` at a load average of 42 to 66. Among 100 operators,
 125,000 proofs a second are 1,250 for each; here each serves 10 and 25 times that. At a load average of 100, the machine
-[did not hold the higher rate](../../journal/block-proofs.md#mirrors).
+[did not hold the higher rate](block-proofs.md#mirrors).
 
     vidalia-testbed read --registry net/registry.json --url http://127.0.0.1:7100 --seconds 6 --report reads.json \
       --block nonce --batch-size 256 --distribution uniform --connections 8000 --proof-rate 125000
@@ -97,7 +97,7 @@ acknowledged write. After a start, an operator builds its holdings index beside 
 
 ## Import and export
 
-On the same devnets, into a new site ([`add-site`](../consortium.md#proposals)), with
+On the same devnets, into a new site ([`add-site`](../docs/consortium.md#proposals)), with
 `time vidalia import book.csv --registry net/registry.json --key warehouse.key`:
 
 | 100,000 rows | 1 million receipts | 80 million |

@@ -1,6 +1,6 @@
 # Cold jobs over HTTPS
 
-A [cold job](../testbed.md#cold-jobs) is what a phone does: a new client reads a receipt's version,
+A [cold job](../docs/testbed.md#cold-jobs) is what a phone does: a new client reads a receipt's version,
 transfers it, and verifies the acknowledgment and a block proof. The targets are a p99 of 1.5 s, also with a
 third of the operators frozen, and 5 ms of CPU time for one job in the operators and their proxies.
 
@@ -15,7 +15,7 @@ PYTHONPATH=packages/python/src vidalia-testbed https --directory /tmp/https --re
 ```
 
 The command needs Linux, `nginx` and `openssl`. It starts four operators, each behind an nginx with
-[`deploy/nginx.conf`](../../deploy/nginx.conf), two workers and a P-256 certificate. Its exit status is 1
+[`deploy/nginx.conf`](../deploy/nginx.conf), two workers and a P-256 certificate. Its exit status is 1
 if a job fails.
 
 | Option | Default | Meaning |
@@ -32,7 +32,7 @@ A worker gets a registry file as its last argument and prints `ready`. For each 
 The operators' CPU time is that of their `http` and `read` threads, less their idle use. It leaves out the
 replication of the transfer, which costs each operator about 20 us whichever client sent it. The operators
 have no delay between them and none is really frozen, so add about 0.3 s for
-[100 machines](cluster.md), and more for a change of leader.
+[100 machines](figures-cluster.md), and more for a change of leader.
 
 The page cannot write. Its job loads the page in a new Chromium profile and checks a receipt. In `packages`, use
 `--client 'npx tsx web/test/cold-jobs.ts' --jobs 60 --rate 1 --workers 3`.
@@ -52,5 +52,5 @@ to 117), with commit `b35f5df3`. Every run is listed, and no job failed. **Bold*
 In their first run, Python and JavaScript read the proof after the acknowledgment, in one more round trip. The page has no figure with block proofs.
 
 About 70% of the CPU time is in nginx. It makes three TLS handshakes for a job, because a new client
-[asks three operators](../protocol/clients.md#failover). All three are frozen in 3.4% of the jobs, which then take 0.5 s longer. This machine's OpenSSL
+[asks three operators](../docs/protocol/clients.md#failover). All three are frozen in 3.4% of the jobs, which then take 0.5 s longer. This machine's OpenSSL
 configuration makes Python and Node.js offer P-384 first, which costs each of their handshakes a round trip.

@@ -89,7 +89,7 @@ cargo run --release -p vidalia-ledger --example benchmark -- $options
 | Resident with all views and a full result window, GB | 4.7 | not measured |
 
 300,000 transfers per second allow 3.3 us each. An operator builds the holdings index at start unless
-`[queries] index_on_demand` is set. [Recovery](../recovery.md) has the memory of a whole operator.
+`[queries] index_on_demand` is set. [Recovery](../docs/recovery.md) has the memory of a whole operator.
 
 ## Request signatures
 
@@ -135,7 +135,7 @@ The figures are CPU time, over 21 alternating runs.
 | 33 at random | 31.7 (28.8 to 40.9) | 64.2 (58.1 to 84.0) | 162.0 (139.7 to 203.8) |
 | 33 first, senders known | 4.1 (3.8 to 5.2) | 5.4 (5.0 to 6.7) | 6.3 (5.6 to 7.5) |
 
-Checkpoint shares have [proofs](../signing.md#share-proofs); block shares and votes are searched with pairings. The
+Checkpoint shares have [proofs](../docs/signing.md#share-proofs); block shares and votes are searched with pairings. The
 core's speed varied by half during the run, so compare within a row.
 
 The peer omits known senders, which its network layer blocks. Vidalia checks two of them, because a

@@ -7,7 +7,7 @@ for one client address is off. Each row is one run and gives the worst driver. M
 
 100 virtual machines with AVX-512 IFMA are in five regions, with round trips of 20 to 80 ms. Their speeds
 differ by up to a factor of 2, and their network costs about 80 µs of CPU time for each packet. A receipt has
-64 bytes of terms. The load is 30,000 [skewed](../testbed.md#load) transfers a second unless stated.
+64 bytes of terms. The load is 30,000 [skewed](../docs/testbed.md#load) transfers a second unless stated.
 
 | | Reference | Degraded |
 |---|---|---|
@@ -18,10 +18,10 @@ differ by up to a factor of 2, and their network costs about 80 µs of CPU time 
 | Drivers, in the middle region | 3 of 8 cores | 6 of 6 cores |
 
 The number of drivers matters, because each makes up to 40 write calls a second to every operator. A driver
-[merges calls](../protocol/clients.md) while acknowledgments are slow.
+[merges calls](../docs/protocol/clients.md) while acknowledgments are slow.
 
-Lay out the operators as in [cluster.md](cluster.md#setup). Each driver then runs its partition of a
-[compound scenario](../testbed.md#compound-scenarios), and `vidalia-testbed combine` joins the reports.
+Lay out the operators as in [cluster.md](figures-cluster.md#setup). Each driver then runs its partition of a
+[compound scenario](../docs/testbed.md#compound-scenarios), and `vidalia-testbed combine` joins the reports.
 
 ## 33 faulty operators, 8 million receipts
 
@@ -43,7 +43,7 @@ No run had an unknown outcome or broke a promise. Drivers started up to 1.3 s ap
 None of these scenarios drew equivocation. At commit `f48ddaf`, degraded scenario 201, which has it, took
 **22.5 s** and left 23,136 outcomes unknown. After a partition of 12 s with 33 equivocating, periods were on
 time within 3 s, but p99 was still **8.8 s** after 23 s. Later changes address both, and are
-[not measured on them](../../journal/compound-faults.md).
+[not measured on them](compound-faults.md).
 
 ## No faulty operator, 80 million receipts
 

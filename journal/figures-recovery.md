@@ -1,6 +1,6 @@
 # Recovery and resharing performance
 
-[Recovery](../recovery.md) and [Founding and changing a consortium](../consortium.md) describe the behavior. All operators and the load generator are processes on one virtual machine with 32 Zen 5 cores and 125 GB of memory, over loopback. Other work ran on it throughout, at a lower CPU priority and on the same disk, so the tables give the load average at the start. Each row is one run. Lag is the largest checkpoint lag of the run; a period is late at 3 s.
+[Recovery](../docs/recovery.md) and [Founding and changing a consortium](../docs/consortium.md) describe the behavior. All operators and the load generator are processes on one virtual machine with 32 Zen 5 cores and 125 GB of memory, over loopback. Other work ran on it throughout, at a lower CPU priority and on the same disk, so the tables give the load average at the start. Each row is one run. Lag is the largest checkpoint lag of the run; a period is late at 3 s.
 
 ## One operator at full size
 
@@ -36,7 +36,7 @@ Lag was 173 ms, and every transfer committed. The target is 1.3 times the bytes 
 
 ## Wiping a third of 100 operators
 
-`vidalia-testbed run` with 2.5 million receipts, 16 bytes of terms and 2,000 transfers/s wiped 33 operators at 3 s and killed 33 others at 45 s (load average 142). Each wiped operator fetched 183 MB and signed again after 6.6 to 8.8 s. Lag was 819 ms, and all 116,000 transfers committed without a violation. The [simulator](../simulator.md) runs this sequence with 7 operators and also checks every vote and share that is sent for a conflict.
+`vidalia-testbed run` with 2.5 million receipts, 16 bytes of terms and 2,000 transfers/s wiped 33 operators at 3 s and killed 33 others at 45 s (load average 142). Each wiped operator fetched 183 MB and signed again after 6.6 to 8.8 s. Lag was 819 ms, and all 116,000 transfers committed without a violation. The [simulator](../docs/simulator.md) runs this sequence with 7 operators and also checks every vote and share that is sent for a conflict.
 
 ## Replacing operators
 

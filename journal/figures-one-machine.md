@@ -40,17 +40,17 @@ The target allows each operator 10.7 µs of CPU time for a transfer. A saturated
 | Load driver | 1.0 | |
 | Log | 0.6 | |
 
-[The journal](../../journal/one-machine.md) has the profile and the options that were tried.
+[The journal](one-machine.md) has the profile and the options that were tried.
 
 ## Faults
 
     vidalia-testbed measure faults --directory DIR --skip flood
     vidalia-testbed measure faults --directory DIR ordering --filter flood
 
-The [fault matrix](../testbed.md#fault-matrix) runs at 10,000 transfers/s with 33 faulty operators, onset
+The [fault matrix](../docs/testbed.md#fault-matrix) runs at 10,000 transfers/s with 33 faulty operators, onset
 included. The limits are a lag of 3,000 and a proof of 4,000; **bold** figures miss them. Each figure is from
 one run. No run violated a promise.
-[The journal](../../journal/fault-matrix.md) has the versions, the earlier and the repeated runs, and the
+[The journal](fault-matrix.md) has the versions, the earlier and the repeated runs, and the
 analysis of the misses.
 
 | Fault | Adjacent set: lag | Proof | Random set: lag | Proof |
@@ -99,7 +99,7 @@ analysis of the misses.
 | `replace, with invalid dealings` | 866 | 3,226 | 762 | 2,962 |
 | `invalid_signatures and no_proposal` | 898 | 3,063 | 155 | 3,310 |
 
-A run meets only a few leader orders, and [faulty leaders in a row](cluster.md#33-faulty-operators) can exceed the
+A run meets only a few leader orders, and [faulty leaders in a row](figures-cluster.md#33-faulty-operators) can exceed the
 limit. Earlier runs took **4,304** with four `stale_time` leaders, **4,205** with `send_to_subset` after the test had made
 honest leaders abstain, and **5,977** with `flood_repeated_batches`.
 
@@ -140,5 +140,5 @@ are outstanding, and the client honors `Retry-After`.
 | Mean operator memory, MB | 503 from 72 to 96 s, then 501 | 316 from 120 to 240 s, then 324 |
 
 **Periods were late in two harder settings.** With a snapshot every 30 s, the shared disk stalled and lag reached
-[**5,729**](../../journal/fault-matrix.md#overload-that-lasts) (**11,279** without staggered snapshots). On 32 cores without IFMA at 3.5 times their capacity,
+[**5,729**](fault-matrix.md#overload-that-lasts) (**11,279** without staggered snapshots). On 32 cores without IFMA at 3.5 times their capacity,
 three runs had a maximum lag of 2,023, 2,325 and **3,361**.
