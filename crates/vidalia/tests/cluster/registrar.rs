@@ -67,6 +67,7 @@ async fn hold_only_with_two_appointed_officers_until_the_dismissal() {
         "void --receipt 7",
         "lift --receipt 7",
         "cancel-rekey --account 7",
+        "rekey --account 0 --new-key clerk",
     ] {
         workspace.check_read(&format!("registrar {act} --order order --output other"), 1);
     }

@@ -1,6 +1,6 @@
 //! What the registrar's acts in a deal would do, from proofs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::try_join_all;
 use serde::Serialize;
@@ -38,6 +38,8 @@ struct Trial<'a> {
     receipts: BTreeMap<ReceiptId, (Receipt, bool)>,
     /// Whether each named account has a pending change of keys.
     rekeys: BTreeMap<AccountId, bool>,
+    /// Those of the accounts to rekey that are warehouses.
+    warehouses: BTreeSet<AccountId>,
 }
 
 impl Trial<'_> {
@@ -47,7 +49,7 @@ impl Trial<'_> {
             .ok_or(Outcome::UnknownAccount)
     }
 
-    /// It checks no quota, no new key, and not whether a rekeyed account is a warehouse.
+    /// It checks no quota and no new key.
     fn apply_act(&mut self, Act { order, action }: Act) -> Result<ActReview, Outcome> {
         let mut review = ActReview {
             order,
@@ -77,7 +79,9 @@ impl Trial<'_> {
                 self.check_account(to)?;
                 review.delay_ms = delay_ms;
             }
-            RegistrarAction::Rekey { account, .. } if account == self.appointment.account => {
+            RegistrarAction::Rekey { account, .. }
+                if account == self.appointment.account || self.warehouses.contains(&account) =>
+            {
                 return Err(Outcome::InvalidOperation);
             }
             RegistrarAction::Rekey { account, .. } => {
@@ -119,7 +123,17 @@ pub(super) async fn review_acts(
         RegistrarAction::CancelRekey(id) => client.fetch_rekey(id, target).await,
         _ => Ok(None),
     }));
+    let warehouses = try_join_all(acts.iter().map(async |act| match act.action {
+        RegistrarAction::Rekey { account, .. } if u64::from(account.0) < state.accounts.size => {
+            let proof = client.fetch_account_proof(account, target).await?;
+            client.find_warehouse_site(&proof).await
+        }
+        _ => Ok(None),
+    }));
     let mut trial = Trial {
+        warehouses: (warehouses.await?.into_iter().flatten())
+            .map(|site| site.leaf.warehouse)
+            .collect(),
         appointment,
         account_count: state.accounts.size,
         receipts: BTreeMap::from_iter(receipts.await?),

@@ -49,3 +49,17 @@ async fn start_restored_newcomer_without_its_identity_files() {
     consortium.start_node(NEWCOMER);
     consortium.wait_until_signing(&[NEWCOMER], 1).await;
 }
+
+#[tokio::test]
+async fn rejoin_by_an_introduction_after_all_known_peers_have_stopped() {
+    let mut consortium = Consortium::found_registry().await;
+    consortium.kill_node(0);
+    for first in 1..4 {
+        let members = [first, first + 1, first + 2];
+        consortium.replace_operator(members, first, first + 3);
+        (consortium.wait_until_signing(&members.map(|id| id + 1), first.into())).await;
+        consortium.kill_node(first);
+    }
+    consortium.start_node(0);
+    consortium.wait_until_signing(&[0], 3).await;
+}
