@@ -13,7 +13,7 @@ A lossy connection uses BBR, which paces a batch in pairs of packets. The core r
 | Option | Verdict |
 |---|---|
 | Batches as datagrams with parity | Not built. It removes all acknowledgments and [at most 75 ms](unpaced-rounds.md#the-hold-time-hardly-matters), but adds a sixth in parity. It also needs open UDP ports, keys, pacing, a socket for each peer and a fallback to TCP. |
-| Omitting the public key and packing the body, 139 to about 90 bytes | Not built. The receiver would need the ledger to decode a batch. |
+| Omitting the public key and packing the body, 139 to 87 bytes | Built next; see below. |
 | CUBIC on lossy lanes | By calculation it carries 220 to 350 kB/s to a peer, and a lane in a burst needs up to 240. |
 | **Reading a lossy lane once in 20 ms** | Chosen. |
 
@@ -26,3 +26,15 @@ With a fixed receive buffer, Linux delays the acknowledgment of unread segments 
 
 The first read after a pause is immediate, so a report or a small batch does not wait. A longer batch waits 10 ms on average. A lane counts as lossy by the gaps in its *received* stream,
 because a machine without clients sends too little to notice losses of its own.
+
+## Packed batches
+
+In the next series the median machine still spent 1.1 of 2.2 busy cores outside the operator, on 19,000 packets a second. A transfer has 64 bytes of signature,
+32 of a key that every ledger holds, and 43 of length and body, of which about 17 differ from its neighbor. The driver packs a broadcast batch and restores it before the core sees it,
+so signatures, the log and the simulator are unchanged. The simulator therefore overstates a lane's bytes by 60%.
+
+| Which key an omission means | Verdict |
+|---|---|
+| The receiver's current one | Rejected on paper. One account that rotates its key in every block and writes to every lane would make all operators fetch all batches. |
+| The current one, with a short fingerprint to choose among recent ones | Rejected on paper. The account's owner can find colliding keys. |
+| **That at a height which the batch names** | Chosen. The ledger keeps the replaced keys of 512 blocks, and whole keys in place of prefixes: 20 bytes more for each account. |

@@ -73,6 +73,7 @@ impl Ledger {
             shared: Arc::new(SharedState {
                 context: context.clone(),
                 signer_keys: RwLock::new(SignerKeys::new(
+                    summary.height,
                     tables.accounts.get_records(),
                     system.table.clone(),
                 )),
@@ -206,7 +207,7 @@ impl Ledger {
             results: results.get_head(),
         };
         (self.system).finish_block(block, &record, &mut self.working_governance);
-        (self.shared.signer_keys.write()).apply_changes(&tables.accounts);
+        (self.shared.signer_keys.write()).apply_changes(block.height, &tables.accounts);
         self.pending_counts.update(&tables.receipts);
         tables.record_changes(block);
         self.terms_store.append(&tables.commit())?;

@@ -37,6 +37,7 @@ mod retired;
 mod seen_ids;
 mod shared_state;
 mod signer_keys;
+mod signing_keys;
 mod site_changes;
 mod sites;
 mod snapshot;
@@ -61,6 +62,7 @@ pub use recent_states::BlockPreference;
 pub use retired::PageSource;
 pub use shared_state::LedgerContext;
 pub use signer_keys::KeyRole;
+pub use signing_keys::{KEY_HISTORY_BLOCKS, SigningKeys};
 pub use snapshot::{
     ChunkId, ChunkSource, Manifest, PagedManifest, SNAPSHOT_SUFFIX, Section, SnapshotAssembler,
     SnapshotWriter, TermsRootsPage, decode_governance, discard_snapshots, read_manifests,

@@ -209,6 +209,11 @@ impl LedgerReader {
         self.shared.signer_keys.read().find_role(account, key)
     }
 
+    /// Calls `read` with the signing keys, without waiting for execution.
+    pub fn read_signing_keys<T>(&self, read: impl FnOnce(&crate::SigningKeys) -> T) -> T {
+        read(&self.shared.signer_keys.read().signing_keys)
+    }
+
     pub fn get_site(&self, id: SiteId) -> Option<Site> {
         self.shared.tables.read().sites.get_site(id).ok().cloned()
     }

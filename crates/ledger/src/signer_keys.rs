@@ -1,9 +1,9 @@
-//! Prefixes of all account keys, which admission reads without waiting for execution.
+//! The keys of all accounts, which admission and the transport read without waiting for execution.
 
 use vidalia_merkle::RecordTree;
-use vidalia_types::{AccountId, INHERITED_LOCKS_KEY, PublicKey, SystemKey};
+use vidalia_types::{AccountId, Height, INHERITED_LOCKS_KEY, PublicKey, SystemKey};
 
-use crate::{records::AccountRecord, system_table::SystemView};
+use crate::{SigningKeys, records::AccountRecord, system_table::SystemView};
 
 /// Finding a key with the prefix of any of `2^22` keys takes `2^74` attempts. Execution compares
 /// whole keys.
@@ -21,32 +21,44 @@ pub enum KeyRole {
 
 /// The keys of each account.
 pub(crate) struct SignerKeys {
-    /// Of the signing key and the recovery key in each leaf.
-    prefixes: Vec<[KeyPrefix; 2]>,
+    pub(crate) signing_keys: SigningKeys,
+    recovery_prefixes: Vec<KeyPrefix>,
     pub(crate) system_table: SystemView,
 }
 
 impl SignerKeys {
-    pub(crate) fn new(accounts: &[AccountRecord], system_table: SystemView) -> Self {
+    pub(crate) fn new(
+        height: Height,
+        accounts: &[AccountRecord],
+        system_table: SystemView,
+    ) -> Self {
         Self {
-            prefixes: accounts.iter().map(get_prefixes).collect(),
+            signing_keys: SigningKeys::new(height, accounts.iter().map(get_signing_key).collect()),
+            recovery_prefixes: accounts.iter().map(get_recovery_prefix).collect(),
             system_table,
         }
     }
 
-    /// Copies the uncommitted changes of `accounts`.
-    pub(crate) fn apply_changes(&mut self, accounts: &RecordTree<AccountRecord>) {
+    /// Copies the uncommitted changes of `accounts`, which are those of the block at `height`.
+    pub(crate) fn apply_changes(&mut self, height: Height, accounts: &RecordTree<AccountRecord>) {
         let records = accounts.get_records();
-        self.prefixes.resize(records.len(), Default::default());
-        for (index, _) in accounts.iterate_changes() {
-            self.prefixes[index] = get_prefixes(&records[index]);
-        }
+        (self.recovery_prefixes).resize(records.len(), Default::default());
+        let changed_keys = accounts.iterate_changes().map(|(index, _)| {
+            self.recovery_prefixes[index] = get_recovery_prefix(&records[index]);
+            (AccountId(index as u32), get_signing_key(&records[index]))
+        });
+        (self.signing_keys).record_block(height, records.len(), changed_keys);
     }
 
     pub(crate) fn find_role(&self, account: AccountId, key: &PublicKey) -> Option<KeyRole> {
-        let prefixes = self.prefixes.get(account.0 as usize)?;
-        if let Some(index) = prefixes.iter().position(|prefix| key.0.starts_with(prefix)) {
-            return Some([KeyRole::Signing, KeyRole::Recovery][index]);
+        if self.signing_keys.find_key(account, Height(u64::MAX))? == *key {
+            return Some(KeyRole::Signing);
+        }
+        if key
+            .0
+            .starts_with(&self.recovery_prefixes[account.0 as usize])
+        {
+            return Some(KeyRole::Recovery);
         }
         let record = (self.system_table).find_record(SystemKey::Authority(account))?;
         let authority = record.as_authority()?;
@@ -57,11 +69,15 @@ impl SignerKeys {
     }
 }
 
+fn get_signing_key(record: &AccountRecord) -> PublicKey {
+    record.to_account(AccountId(0)).key
+}
+
 /// An account without a recovery key repeats its signing key, so that no further key matches.
-fn get_prefixes(record: &AccountRecord) -> [KeyPrefix; 2] {
+fn get_recovery_prefix(record: &AccountRecord) -> KeyPrefix {
     let account = record.to_account(AccountId(0));
     // Anyone can sign for this marker.
     let recovery_key = (account.recovery_key).filter(|key| *key != INHERITED_LOCKS_KEY);
-    [account.key, recovery_key.unwrap_or(account.key)]
-        .map(|key| std::array::from_fn(|index| key.0[index]))
+    let key = recovery_key.unwrap_or(account.key);
+    std::array::from_fn(|index| key.0[index])
 }

@@ -12,38 +12,30 @@ use std::{
 };
 
 use prometheus_client::{
-    metrics::histogram::Histogram,
+    metrics::{counter::Counter, histogram::Histogram},
     registry::{Registry, Unit},
 };
 use tokio::sync::watch;
-use vidalia_replica::{
-    Action, Completion, Core, FatalError, Frontend, Input, Message, PeerDirectory,
-};
-use vidalia_types::{Channel, OperatorIdentity, decode, encode};
+use vidalia_replica::{Action, Completion, Core, FatalError, Frontend, Input, PeerDirectory};
+use vidalia_types::{OperatorId, OperatorIdentity, decode, encode};
 
 use crate::{
     NodeError,
     clock::{Clock, CoreClock},
     http::CheckpointFeed,
     jobs::{JobPools, create_duration_histogram},
+    packed_batch::UnpackingError,
     stage_trace::StageTrace,
-    transport::{MailSender, Mailbox, Peer, PeerMessage, PeerTable, Transport},
+    transport::{MailSender, Mailbox, Peer, PeerTable, Transport},
+    wire_message::WireMessage,
 };
 
 /// Completions and submissions that wait for the core; at this limit their senders block.
 const MAX_QUEUED_INPUTS: usize = 4_096;
 /// Longest time between two turns.
 const MAX_TURN_INTERVAL_MS: u64 = 50;
-
-impl PeerMessage for Message {
-    fn get_channel(&self) -> Channel {
-        Message::get_channel(self)
-    }
-
-    fn is_urgent(&self) -> bool {
-        Message::is_urgent(self)
-    }
-}
+/// Pause of a lane after a batch that cannot be unpacked, which bounds what false ones cost.
+const UNPACKING_PAUSE: Duration = Duration::from_millis(250);
 
 /// What the other threads of the process hold of a running core.
 #[derive(Clone)]
@@ -61,10 +53,11 @@ pub struct CoreHandle {
 pub struct Driver<C> {
     core: C,
     handle: CoreHandle,
-    transport: Transport<Message>,
+    transport: Transport<WireMessage>,
     inputs: Mailbox<Input>,
     jobs: JobPools<Completion>,
     turn_durations: Histogram,
+    unpacking_failures: Counter,
     stage_trace: Option<StageTrace>,
 }
 
@@ -72,7 +65,7 @@ impl<C: Core> Driver<C> {
     pub fn new(
         core: C,
         clock: Clock,
-        transport: Transport<Message>,
+        transport: Transport<WireMessage>,
         cpu_count: usize,
         stage_trace: Option<StageTrace>,
         metrics: &mut Registry,
@@ -95,6 +88,9 @@ impl<C: Core> Driver<C> {
         let turn_durations = create_duration_histogram();
         let help = "Time in which the core handles one burst of inputs, without socket calls";
         metrics.register_with_unit("turn_duration", help, Unit::Seconds, turn_durations.clone());
+        let unpacking_failures = Counter::default();
+        let help = "Packed batches that did not give the payload of their header";
+        metrics.register("unpacking_failures", help, unpacking_failures.clone());
         Ok(Self {
             core,
             handle,
@@ -102,6 +98,7 @@ impl<C: Core> Driver<C> {
             inputs,
             jobs,
             turn_durations,
+            unpacking_failures,
             stage_trace,
         })
     }
@@ -118,7 +115,8 @@ impl<C: Core> Driver<C> {
             let (started_at, now) = (Instant::now(), clock.get_now());
             let message_inputs = messages
                 .drain(..)
-                .map(|(from, message)| Input::Message { from, message });
+                .filter_map(|(from, message)| self.unpack_input(from, message));
+            let message_inputs = Vec::from_iter(message_inputs);
             let introduction = (self.transport.take_introduction())
                 .and_then(|bytes| decode(&bytes).ok().map(Input::Introduction));
             for input in self
@@ -145,6 +143,15 @@ impl<C: Core> Driver<C> {
         Ok(())
     }
 
+    fn unpack_input(&mut self, from: OperatorId, message: WireMessage) -> Option<Input> {
+        let message = message.unpack_message(&self.handle.frontend);
+        if matches!(message, Err(UnpackingError::Mismatch)) {
+            self.unpacking_failures.inc();
+            self.transport.pause_lane(from, UNPACKING_PAUSE);
+        }
+        message.ok().map(|message| Input::Message { from, message })
+    }
+
     fn perform_actions(&mut self) -> Result<(), FatalError> {
         let now = self.handle.clock.system.get_now();
         for action in self.core.poll_actions(now)? {
@@ -153,6 +160,7 @@ impl<C: Core> Driver<C> {
                     if let Some(trace) = &mut self.stage_trace {
                         trace.record_output(now.monotonic_ms, to, &message);
                     }
+                    let message = WireMessage::pack_message(&self.handle.frontend, to, message);
                     self.transport.queue_message(to, message)
                 }
                 Action::Run(job) => self.jobs.submit_job(job),

@@ -40,11 +40,13 @@ mod metrics;
 pub mod mirror_metrics;
 mod node;
 mod number_index;
+mod packed_batch;
 pub mod preflight;
 pub mod resource_usage;
 mod stage_trace;
 pub mod transport;
 mod upgrade;
+mod wire_message;
 pub mod witness_file;
 
 pub use error::NodeError;

@@ -144,7 +144,7 @@ fn start_transport(
     registry_id: vidalia_types::RegistryId,
     secrets: &OperatorSecrets,
     runtime: &tokio::runtime::Handle,
-) -> Result<Transport<vidalia_replica::Message>, NodeError> {
+) -> Result<Transport<crate::wire_message::WireMessage>, NodeError> {
     let settings = TransportSettings {
         registry_id,
         operator: config.operator,

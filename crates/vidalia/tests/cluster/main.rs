@@ -34,6 +34,7 @@ mod mirror_gap;
 #[path = "../../../client/tests/failover/mock_committee.rs"]
 mod mock_committee;
 mod output_files;
+mod packed_batches;
 mod parameters;
 mod process;
 mod proofs;
