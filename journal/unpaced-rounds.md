@@ -23,6 +23,12 @@ The simulator's `standard` case, 50 operators, 30,000 transfers a second for 7 s
 Alignment gained 9 ms, and it is gone with `batch_delay_ms`, the alternating lanes and the doubled interval. Batches leave after a quarter of the commit latency, and at least 67 ms apart,
 because the simulator underprices packets. At 75,000 a second, three seeds, the median fell from 809-821 to 547-572 ms.
 
+A verification job that waits 12 ms for more batches, not 25, lowered the median from 361 and 357 to 344 and 349 ms in two seeds; 5 ms gained no more. Smaller jobs cost more for each signature,
+so that applies only while blocks are under 90 ms apart. A second concurrent job at the leader changed nothing.
+
+On 100 machines without IFMA, before that last change, the operators took 322; 481 ms in stages of 40, 74, 63, 63, 67 and 12, and the worst driver's acknowledgment took 366; 578 ms.
+The slowest requests waited for the leader's verification. Early shares were not needed for 0.6 s, and would not reach 0.4 s.
+
 Rejected on paper: an empty block after each paced one. It signs no more blocks than before, but the cycle exceeds 100 ms under any outer leader.
 
 ## The hold time hardly matters

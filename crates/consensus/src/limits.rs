@@ -73,6 +73,8 @@ pub(crate) struct LaneLimits {
     pub lane_bytes: usize,
     /// A verification job is full at the lower bound, and grows to the upper one under a backlog.
     pub job_bytes: Range<usize>,
+    /// How long a job that is not full waits for further batches.
+    pub job_wait_ms: u64,
     /// Committed but unexecuted blocks beyond which an operator refuses clients.
     pub max_backlog_blocks: u64,
     /// Small requests that one peer may send per second.
@@ -99,6 +101,7 @@ impl LaneLimits {
             own_batch_bytes: 0,
             lane_bytes: (MAX_STORED_BYTES / member_count).max(MIN_LANE_BYTES),
             job_bytes: 0..0,
+            job_wait_ms: 0,
             member_count,
             max_backlog_blocks: (timing.timeout_ms / timing.round_ms)
                 .clamp(4, MAX_UNEXECUTED_BLOCKS / 4),
@@ -141,6 +144,9 @@ impl LaneLimits {
         let compute_job =
             |duration_ms| compute_bytes(rate, duration_ms).clamp(min_job_bytes, MIN_LANE_BYTES);
         self.job_bytes = compute_job(timing.job_ms.start)..compute_job(timing.job_ms.end);
+        // A quick round waits for what is left to verify, and shows that processors are idle.
+        let is_quick = (1..timing.round_ms * 9 / 10).contains(&block_interval_ms);
+        self.job_wait_ms = timing.tick_ms >> u32::from(is_quick);
     }
 
     /// Returns the bytes that the ordering rate carries in `duration_ms`.

@@ -16,15 +16,6 @@ use vidalia_types::{Height, Now, OperatorId};
 use super::Consensus;
 use crate::lanes::OwnLane;
 
-/// Why clients are served sooner elsewhere.
-#[derive(Default)]
-pub(super) struct Shedding {
-    /// Whether execution is far behind that of the peers, or behind the commits.
-    is_lagging: bool,
-    /// Since when most round trips have waited for the own link or core.
-    congestion_start_ms: Option<u64>,
-}
-
 impl Consensus {
     /// Returns the bytes of requests that the own lane can admit now.
     pub fn compute_admission_budget(&self, now: Now) -> usize {

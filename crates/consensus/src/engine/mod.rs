@@ -20,7 +20,6 @@ use vidalia_types::{
     ParsedBatch, Period, Round, SafetyState, View, split_payload,
 };
 
-use self::flow_control::Shedding;
 use crate::{
     Action, Body, LocalOperator, MAX_UNEXECUTED_BLOCKS, Progress, VotedBlock,
     chain::Chain,
@@ -86,6 +85,15 @@ struct Overrides {
     is_witness_missing: bool,
     max_final_height: Option<Height>,
     is_switch_deferred: bool,
+}
+
+/// Why clients are served sooner elsewhere.
+#[derive(Default)]
+struct Shedding {
+    /// Whether execution is far behind that of the peers, or behind the commits.
+    is_lagging: bool,
+    /// Since when most round trips have waited for the own link or core.
+    congestion_start_ms: Option<u64>,
 }
 
 /// One operator's part in one epoch. The host calls `poll_actions` after each burst of `handle_*`

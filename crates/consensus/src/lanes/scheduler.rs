@@ -336,7 +336,7 @@ impl Scheduler {
             }
             let next_job_ms = *self
                 .next_job_ms
-                .get_or_insert(now_ms + context.timing.tick_ms);
+                .get_or_insert(now_ms + context.limits.job_wait_ms);
             let is_due = match self.running_job_count {
                 0 => required_bytes > 0 || demand == Demand::Proposal || now_ms >= next_job_ms,
                 1 => required_bytes > 0,
