@@ -1,4 +1,4 @@
-/** Prints the time from the tap on Confirm to the verdict and to the facts, for `docs/performance/clients.md`. */
+/** Prints the time from the tap on Confirm to the verdict and to the facts, for `docs/performance.md`. */
 
 import { test } from "node:test";
 
