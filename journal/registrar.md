@@ -37,3 +37,20 @@ At least two approvals are required, so every act is a deal and has one code pat
 The ledger's second model has these rules, and runs seeded and mutated acts among deals, with changes of the appointment, snapshots and log application. `packages/end-to-end/test_deals.py` gives holds, a lift, a transfer of a pledged receipt, the voiding of a locked one and a rekey to the verifiers of release 0.2.0.
 
 Simulator seeds from 850,000,000 add delegates, an appointment and acts to the deals. Its model has no governance, so it accepts `wrong_key` for an act until one has committed.
+
+## Cost
+
+Callgrind on the ledger's benchmark, before and after the registrar:
+
+| Function | Arguments | Runs | Instructions before | After |
+|---|---|---|---|---|
+| `Ledger::execute_block`, mostly hashing | `--receipts 200000 --blocks 30` | 3 each | 16,118 million | 16,114 million |
+| `execute_request` | `--receipts 50000 --blocks 6` | 1 each | 11.59 million | 11.61 million |
+
+Acknowledgments in milliseconds, from `vidalia-testbed run --operators 4 --receipts 100000 --accounts 1000 --rate 500 --seconds 15 --deal-percent 30`, with the optimized development build on one 32-core machine at a load average of 44 to 50:
+
+| Seed | Deals, p50 / p99 | Other writes |
+|---|---|---|
+| 1 | 144 / 197 | 144 / 201 |
+| 2 | 146 / 203 | 146 / 204 |
+| 3 | 146 / 237 | 147 / 233 |
