@@ -24,8 +24,8 @@ use crate::{
     window::ResultTree,
 };
 
-/// Fewest receipts whose indexes are built on several threads.
-const MIN_PARALLEL_RECEIPTS: usize = 1 << 21;
+/// Fewest receipts that are loaded and indexed on several threads.
+pub(crate) const MIN_PARALLEL_RECEIPTS: usize = 1 << 21;
 
 /// The state after the last executed block.
 pub struct Ledger {
@@ -208,6 +208,7 @@ impl Ledger {
         };
         (self.system).finish_block(block, &record, &mut self.working_governance);
         (self.shared.signer_keys.write()).apply_changes(block.height, &tables.accounts);
+        tables.receipts.sort_changes();
         self.pending_counts.update(&tables.receipts);
         tables.record_changes(block);
         self.terms_store.append(&tables.commit())?;

@@ -53,15 +53,29 @@ pub(crate) fn append_siblings<'a>(
 impl Levels {
     /// Builds the levels above `base_nodes`, with room for a tree of `max_leaf_count` leaves.
     pub fn new(base_level: u32, base_nodes: &[Hash], max_leaf_count: usize) -> Self {
+        let Ok(tree) = Self::build(base_level, base_nodes.len(), max_leaf_count, |nodes| {
+            store_hashes(nodes, base_nodes);
+            Ok::<_, Infallible>(())
+        });
+        tree
+    }
+
+    /// Like `new`, for `node_count` base nodes that `fill_nodes` writes in place.
+    pub fn build<E>(
+        base_level: u32,
+        node_count: usize,
+        max_leaf_count: usize,
+        fill_nodes: impl FnOnce(&mut [[u8; 32]]) -> Result<(), E>,
+    ) -> Result<Self, E> {
         let mut tree = Self {
             base_level,
             max_leaf_count,
             levels: Vec::new(),
         };
-        let mut base = tree.allocate_level(0, base_nodes.len());
-        store_hashes(&mut base, base_nodes);
+        let mut base = tree.allocate_level(0, node_count);
+        fill_nodes(&mut base)?;
         tree.replace_base(base, &[]);
-        tree
+        Ok(tree)
     }
 
     /// Replaces the base level and builds the levels above it. `page_roots` has the nodes of

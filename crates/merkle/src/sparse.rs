@@ -58,7 +58,12 @@ fn count_bits_below(bits: u128, bit: usize) -> usize {
 
 /// A page without a held record stores its root.
 fn count_nodes(mask: u128) -> usize {
-    iterate_siblings(mask).map(u128::count_ones).sum::<u32>() as usize + usize::from(mask == 0)
+    count_siblings(iterate_siblings(mask)) + usize::from(mask == 0)
+}
+
+/// The subtrees of all `levels` are disjoint, so their bits are too.
+fn count_siblings(levels: impl Iterator<Item = u128>) -> usize {
+    levels.fold(0, |all, bits| all | bits).count_ones() as usize
 }
 
 impl ChunkMask {
@@ -152,6 +157,14 @@ impl<R: Record> SparseChunk<R> {
         prefetch_index(&self.starts[..], index / PAGE_LENGTH % PAGE_COUNT);
     }
 
+    /// Starts to load the record at `index` into the cache, which waits for `prefetch_page`.
+    #[inline]
+    pub(crate) fn prefetch_record(&self, index: usize) {
+        if let Some(position) = self.find_position(index) {
+            prefetch_index(&*self.records, position);
+        }
+    }
+
     /// Returns the record at `index`, in the chunk or in the tree, unless it is pruned.
     #[inline]
     pub fn get_record(&self, index: usize) -> Option<&R> {
@@ -184,13 +197,15 @@ impl<R: Record> SparseChunk<R> {
             (index << level) % PAGE_LENGTH,
         );
         let mut levels = iterate_siblings(self.mask.0[page]);
-        let lower_count: u32 = (levels.by_ref().take(level as usize).map(u128::count_ones)).sum();
+        let lower_count = count_siblings(levels.by_ref().take(level as usize));
         let rank = count_bits_below(levels.next().unwrap_or_default(), bit);
-        Hash(self.nodes[usize::from(self.starts[page].1) + lower_count as usize + rank])
+        Hash(self.nodes[usize::from(self.starts[page].1) + lower_count + rank])
     }
 
     /// Returns the nodes of `PAGE_LEVEL`, if this is the chunk `chunk_index`.
     pub fn hash_pages(&self, chunk_index: usize) -> Vec<Hash> {
+        // The levels read the nodes with a stride, which the processor does not prefetch.
+        ((0..self.nodes.len()).step_by(2)).for_each(|index| prefetch_index(&*self.nodes, index));
         let start = chunk_index << CHUNK_LEVEL;
         let records = self.iterate_records(start..start + CHUNK_LENGTH);
         let records = Vec::from_iter(records.map(|(index, record)| (index, *record)));

@@ -30,18 +30,21 @@ pub(crate) fn hash_parent_nodes(
     mut get_sibling: impl FnMut(usize) -> Option<Hash>,
 ) -> Nodes {
     let mut parents = Vec::with_capacity(nodes.len());
-    let mut messages = Vec::with_capacity(nodes.len());
-    for children in nodes.chunk_by(|left, right| left.0 / 2 == right.0 / 2) {
-        let (index, node) = children[0];
-        let sibling = (children.get(1).map(|right| right.1)).or_else(|| get_sibling(index ^ 1));
-        messages.extend(sibling.map(|sibling| match index % 2 {
-            0 => build_node_message(&node.0, &sibling.0),
-            _ => build_node_message(&sibling.0, &node.0),
-        }));
+    let mut messages = vec![build_node_message(&[0; 32], &[0; 32]); nodes.len()];
+    let (mut remaining, mut message_count) = (nodes.iter().peekable(), 0);
+    while let Some((index, node)) = remaining.next() {
+        let sibling = (remaining.next_if(|next| next.0 == index ^ 1))
+            .map_or_else(|| get_sibling(index ^ 1), |right| Some(right.1));
+        if let Some(sibling) = sibling {
+            // A branch on the side would be mispredicted half of the time.
+            let (children, _) = messages[message_count][1..].as_chunks_mut();
+            (children[index % 2], children[1 - index % 2]) = (node.0, sibling.0);
+            message_count += 1;
+        }
         // Only the last node can lack a sibling, and it is its own parent.
-        parents.push((index / 2, node));
+        parents.push((index / 2, *node));
     }
-    let hashes = messages.chunks(BATCH_LENGTH).flat_map(hash_messages);
+    let hashes = hash_messages(&messages[..message_count]);
     (parents.iter_mut().zip(hashes)).for_each(|(parent, hash)| parent.1 = hash);
     parents
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use vidalia_merkle::{Frontier, Levels, RecordTree, try_pipeline_tasks};
+use vidalia_merkle::{Frontier, Levels, LogTree, RecordTree, join_tasks, try_pipeline_tasks};
 use vidalia_storage::{LogReader, StorageError, TermsReader, TermsStore};
 use vidalia_types::{
     BlockDigest, BlockRecord, Genesis, Parameters, SealedPeriods, limits::MAX_SITES,
@@ -11,7 +11,7 @@ use zerocopy::{FromZeros, IntoBytes};
 
 use super::{
     Manifest, SNAPSHOT_SUFFIX, Section,
-    chunk::{decode_hashes, decode_receipts, decode_values},
+    chunk::{decode_receipts, decode_values},
     directory::{discard_snapshot, format_name, list_numbers},
     file::{SnapshotFile, read_manifest},
     manifest::get_results_chunk,
@@ -20,7 +20,7 @@ use super::{
 use crate::{
     Ledger, LedgerContext, LedgerError, LedgerResult,
     error::check_snapshot_part,
-    ledger::Origin,
+    ledger::{MIN_PARALLEL_RECEIPTS, Origin},
     records::{AccountRecord, ResultRecord},
     retired::{LoadedChunk, Receipts, load_receipts, place_chunk},
     state::{GovernanceTree, StateParts, SystemState},
@@ -195,28 +195,42 @@ impl<'a> Loader<'a> {
         let (manifest, summary) = (&self.manifest, &self.manifest.summary);
         let receipt_capacity = get_receipt_capacity(parameters) as usize;
         let account_capacity = get_account_capacity(parameters) as usize + MAX_SITES;
-        let groups = self
-            .file
-            .read_section(manifest, Section::TermsHashes, decode_hashes)?;
-        let terms_levels = Levels::new(TERMS_GROUP_LEVEL, &groups, receipt_capacity);
-        drop(groups);
-        check_snapshot_part(
-            "the terms tree",
-            terms_levels.get_root() == summary.terms.root,
-        )?;
         let sites = (self.file).read_section(manifest, Section::Sites, decode_values)?;
-        let terms = open_terms_tree(terms_reader, terms_levels, summary.terms.size)?;
-        let accounts = self.load_accounts(account_capacity)?;
+        // Each side hashes while the other waits for the disk.
+        let (terms_and_accounts, receipts) = join_tasks(
+            summary.receipts.size as usize >= MIN_PARALLEL_RECEIPTS,
+            || {
+                let terms = self.load_terms(terms_reader, receipt_capacity)?;
+                LedgerResult::Ok((terms, self.load_accounts(account_capacity)?))
+            },
+            || self.load_receipts(receipt_capacity),
+        );
+        let (terms, accounts) = terms_and_accounts?;
         let Receipts {
             tree,
             summaries,
             missing_chunks,
-        } = self.load_receipts(receipt_capacity)?;
+        } = receipts?;
         let genesis = self.context.genesis.clone();
         Ok((
             Tables::new(genesis, terms, sites, accounts, (tree, summaries)),
             missing_chunks,
         ))
+    }
+
+    fn load_terms(&self, reader: &TermsReader, capacity: usize) -> LedgerResult<LogTree> {
+        let (chunks, head) = (
+            self.manifest.list_section(Section::TermsHashes),
+            self.manifest.summary.terms,
+        );
+        let node_count = chunks.iter().map(|id| id.item_count as usize).sum();
+        let levels = Levels::build(TERMS_GROUP_LEVEL, node_count, capacity, |nodes| {
+            (chunks.iter()).try_for_each(|id| {
+                (self.file).read_chunk_into(id, nodes[id.get_range()].as_mut_bytes())
+            })
+        })?;
+        check_snapshot_part("the terms tree", levels.get_root() == head.root)?;
+        open_terms_tree(reader, levels, head.size)
     }
 
     fn load_accounts(&self, capacity: usize) -> LedgerResult<RecordTree<AccountRecord>> {

@@ -40,6 +40,8 @@ pub(super) struct Redo<'a> {
 enum Effect {
     /// A committed request, whose application derives its inner requests again.
     Request(AccountId, PublicKey, Vec<Operation>),
+    /// Such a request with one operation. A list would be a cache miss, and be freed by another thread.
+    Operation(AccountId, PublicKey, Operation),
     /// A rejected governance request can change the state too.
     Governance(OperatorId, PublicKey, ByteString),
 }
@@ -154,16 +156,22 @@ impl<'a> Redo<'a> {
         // A request with an extension has committed only if the system tree had the counts.
         tables.begin_block(&block, governance, true);
         for (index, effect) in effects.iter().enumerate() {
-            if let Some(Effect::Request(_, _, later)) = effects.get(index + PREFETCH_REQUESTS) {
-                for target in later
-                    .iter()
-                    .filter_map(|later| later.get_definition().target)
-                {
-                    tables.receipts.prefetch_record(target.id.0 as usize);
-                }
+            let find_target = |distance: usize| match effects.get(index + distance)? {
+                Effect::Operation(_, _, later) => later.get_definition().target,
+                Effect::Request(..) | Effect::Governance(..) => None,
+            };
+            if let Some(target) = find_target(PREFETCH_REQUESTS) {
+                tables.receipts.prefetch_record(target.id.0 as usize);
+            }
+            if let Some(target) = find_target(PREFETCH_REQUESTS / 2) {
+                tables.receipts.prefetch_sparse_record(target.id.0 as usize);
             }
             match effect {
                 Effect::Request(id, key, operations) => {
+                    check_log(tables.redo_account_request((*id, key), operations).is_ok())?;
+                }
+                Effect::Operation(id, key, operation) => {
+                    let operations = std::slice::from_ref(operation);
                     check_log(tables.redo_account_request((*id, key), operations).is_ok())?;
                 }
                 Effect::Governance(signer, key, payload) => {
@@ -210,11 +218,11 @@ fn decode_block<'a>(
             (Signer::Account(signer), _)
                 if outcome == Outcome::Committed && body.expires_at_ms != INNER_EXPIRY_MS =>
             {
-                effects.push(Effect::Request(
-                    signer,
-                    raw.get_public_key(),
-                    body.operations,
-                ));
+                let key = raw.get_public_key();
+                effects.push(match <[_; 1]>::try_from(body.operations) {
+                    Ok([operation]) => Effect::Operation(signer, key, operation),
+                    Err(operations) => Effect::Request(signer, key, operations),
+                });
             }
             (Signer::Operator(signer), [Operation::Governance(payload)]) => {
                 effects.push(Effect::Governance(

@@ -175,6 +175,14 @@ impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
         }
     }
 
+    /// Continues `prefetch_record`, which loads only the position of a record in a sparse chunk.
+    #[inline]
+    pub fn prefetch_sparse_record(&self, index: usize) {
+        if let Some(chunk) = self.find_sparse_chunk(index) {
+            chunk.prefetch_record(index);
+        }
+    }
+
     /// Returns the head as of the last commit.
     pub fn get_head(&self) -> TreeHead {
         TreeHead {
@@ -216,6 +224,12 @@ impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
     /// Frees what only `roll_back` needs, which invalidates all savepoints.
     pub fn release_savepoints(&mut self) {
         (self.journal).retain(|(index, _)| (*index as usize) < self.committed_count);
+    }
+
+    /// Invalidates all savepoints, and makes each `iterate_changes` take linear time.
+    pub fn sort_changes(&mut self) {
+        let positions = sort_first_entries(&self.journal);
+        self.journal = positions.map(|position| self.journal[position]).collect();
     }
 
     /// Iterates over the index of each overwrite since the last `commit` or `release_savepoints`.
