@@ -104,3 +104,16 @@ The first run with an intact and an old disk took 8.4 s and 38.2 s, and had one 
 - The governance chunks were fetched twice, for the committee and for the snapshot. At 100 operators and 100,000 receipts that was about a tenth of the bytes.
 - A resumed rebuild peaks 1 GB higher than a fresh one. The likely cause, not confirmed, is that the allocator keeps the buffers with which eight threads verified local segments.
 - An empty or short `Blocks` response counted as no failure, so a quick liar could stay the preferred peer. A response must now reach the height that its sender claimed.
+
+## Voting before the terms
+
+The table above rejects a vote before the terms are complete. With ten harvests they are 400 GB, or hours in which the registry tolerates one
+fault less, although no execution reads an old term. The client now defers every full segment that has no local file, and the restriction
+`terms_incomplete` leaves only voting and signing.
+
+No rule of `ChainGuard` changes. Its models start a wiped member from a signed snapshot and have no terms, so they describe exactly this state.
+`signing` and the health check stay false, or an administrator who replaces disks in turn could lose the last copies. A kill makes the load fail
+at the gap, as before; the vote log survives, as after any other corrupt state.
+
+The cost is the one that was rejected on paper: live blocks share the link and the cores with the terms. At 30,000 transfers a second they
+take about 50 Mbit/s, so below about 220 Mbit/s the whole rebuild needs over 1.3 times the time of its own bytes, by calculation.

@@ -67,6 +67,8 @@ pub enum Restriction {
     Loading,
     #[error("the operator is replaying its log")]
     Replaying,
+    #[error("the operator votes and signs, but still fetches old terms from its peers")]
+    TermsIncomplete,
     #[error(
         "the operator waits for a restart document to take effect; if it has endorsed one, run `vidalia restart apply`"
     )]
@@ -150,6 +152,8 @@ impl Restriction {
             }
             // A halted registry resumes only if operators without a current block vote.
             Self::BehindPeers | Self::Recovering => !matches!(capability, Vote | Sign),
+            // Execution reads no old terms. The failed health check keeps other disks from being replaced.
+            Self::TermsIncomplete => !matches!(capability, Vote | Sign),
             Self::NoRecentBlock => !matches!(
                 capability,
                 Vote | Sign | ReadGovernance | ReadLatestCheckpoint

@@ -29,7 +29,7 @@ impl From<&ServingState> for Phase {
         match state.check_capability(Capability::Maintain) {
             Ok(()) => Self::Live,
             Err(Restriction::Loading) => Self::Loading,
-            Err(Restriction::Syncing) => Self::Syncing,
+            Err(Restriction::Syncing | Restriction::TermsIncomplete) => Self::Syncing,
             Err(Restriction::Replaying) => Self::Replaying,
             Err(_) => Self::CatchingUp,
         }

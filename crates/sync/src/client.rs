@@ -46,9 +46,6 @@ const REPORT_INTERVAL_MS: u64 = 5_000;
 const AGREEMENT_TIMEOUT_MS: u64 = 3_000;
 /// Time without valid data after which the snapshot is chosen again.
 const STALL_TIMEOUT_MS: u64 = 20_000;
-/// Transfer time of the deferred terms. It covers loading 80 million receipts and executing a
-/// snapshot interval of blocks; a longer overlap only takes CPU time from the transfer.
-const OVERLAP_MS: u64 = 20_000;
 
 enum Step {
     /// Results of jobs from an earlier step are dropped here.
@@ -607,10 +604,7 @@ impl SyncClient {
         let is_idle = self.is_idle();
         match (&self.step, &mut self.terms) {
             (Step::Terms(_), Some(terms)) if !terms.is_finished() => {
-                let bytes_per_ms = self.progress.fetched_terms_bytes / (now_ms - self.start_ms + 1);
-                if self.staged_terms.is_none()
-                    && terms.estimate_remaining_bytes() <= bytes_per_ms * OVERLAP_MS
-                {
+                if self.staged_terms.is_none() {
                     terms.defer_segments(&mut self.worker);
                 }
                 terms.open_segments(&mut self.worker)

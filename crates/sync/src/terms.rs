@@ -156,6 +156,9 @@ impl TermsTransfer {
 
     /// Opens pending segments, within the bounds on memory.
     pub(crate) fn open_segments(&mut self, worker: &mut Worker) {
+        if matches!(self.deferral, Deferral::Listing) {
+            return;
+        }
         let segment_bytes = SEGMENT_TERMS * (self.seen_bytes / self.seen_count);
         let max_open_count = match self.seen_count {
             1 => 1,

@@ -72,3 +72,36 @@ fn name_latest_checkpoint_in_a_halt_below_the_signed_block() {
     assert!(state.has_capability(ReadLatestCheckpoint) && state.has_capability(ReadGovernance));
     assert!(!state.has_capability(Sign) && !state.has_capability(ReadState));
 }
+
+#[test]
+fn only_vote_sign_and_read_the_log_without_old_terms() {
+    let end_ms = PERIOD.get_end_ms();
+    let evaluate_state = |restrictions: &[_]| {
+        build_conditions(restrictions, end_ms).evaluate_state(Some(PERIOD), end_ms)
+    };
+    let state = evaluate_state(&[Restriction::TermsIncomplete]);
+    for capability in [Vote, Sign, RecordBlock, ReadHistory] {
+        assert_eq!(state.check_capability(capability), Ok(()));
+    }
+    for capability in [
+        Maintain,
+        ReportReady,
+        AdmitClients,
+        ReadState,
+        ProveLatest,
+        PassHealthCheck,
+    ] {
+        assert!(!state.has_capability(capability), "{capability:?}");
+    }
+    for other in [
+        Restriction::CatchingUp,
+        Restriction::WitnessMissing,
+        Restriction::RestartPending,
+    ] {
+        let state = evaluate_state(&[Restriction::TermsIncomplete, other]);
+        assert_eq!(
+            [Vote, Sign].map(|capability| state.check_capability(capability)),
+            [Err(other); 2]
+        );
+    }
+}

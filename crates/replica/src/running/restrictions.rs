@@ -42,7 +42,7 @@ impl Running {
         if host.guard.is_halted() {
             return ServingConditions::Unavailable(Restriction::ConflictingChain);
         }
-        if self.rebuild.is_some() || host.sync_client.is_some() {
+        if self.rebuild.is_some() {
             return ServingConditions::Unavailable(Restriction::Syncing);
         }
         let Some(consensus) = &self.consensus else {
@@ -57,7 +57,8 @@ impl Running {
         self.recovery.has_caught_up |= !is_catching_up
             && host.guard.has_reached_signed_block()
             && is_block_recent(block_timestamp_ms, now.unix_ms);
-        if is_catching_up {
+        let lacks_terms = host.sync_client.is_some();
+        if is_catching_up || lacks_terms {
             self.recovery.level_since_ms = None;
         } else if self.recovery.level_since_ms.is_none() {
             self.recovery.level_since_ms = Some(now.monotonic_ms);
@@ -76,6 +77,7 @@ impl Running {
         let view_id = RestartId::from_view(committee.epoch, consensus.get_view());
         #[rustfmt::skip]
         let observations = [
+            (Restriction::TermsIncomplete, lacks_terms),
             (Restriction::CatchingUp, is_catching_up),
             (Restriction::BehindPeers, is_behind_peers),
             (Restriction::HandoverPending, self.is_handover_pending(host)),

@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use vidalia_storage::{FileSystem, MemoryArchive, move_file};
+use vidalia_replica::{Message, Restriction};
+use vidalia_simulator::Delivery;
+use vidalia_storage::{FileSystem, MemoryArchive, SEGMENT_TERMS, move_file};
+use vidalia_sync::{Item, Message as SyncMessage};
 
 use crate::*;
 
@@ -68,6 +71,56 @@ fn repair_a_corrupt_page_under_load_and_prune_after_a_wipe() -> Result<(), Viola
         can_prove(cluster, wiped) && has_pruned(cluster)
     })?;
     cluster.run_until_checkpoint(&all, 5_000)
+}
+
+/// A quorum needs the wiped operator from its first vote on, also after a kill of all.
+#[test]
+fn vote_and_sign_after_a_wipe_while_old_terms_are_missing() -> Result<(), Violation> {
+    for seed in 0..3 {
+        let scenario = Scenario {
+            load_ms: 60_000,
+            ..Scenario::new(seed, Setup::new(4))
+        };
+        let mut cluster = Cluster::open_with(&scenario, |genesis| {
+            let test_state = genesis.test_state.as_mut().unwrap();
+            (test_state.receipt_count, test_state.terms_bytes) = (4 * SEGMENT_TERMS + 10, 0);
+            genesis.parameters.receipt_capacity = 8 * SEGMENT_TERMS;
+        })?;
+        let (wiped, quorum) = (OperatorId(2), list_operators(0..3));
+        cluster.run_for(5_000 + 3_000 * seed)?;
+        cluster.stop_operator(wiped);
+        cluster.get_disks(wiped).wipe_data();
+        cluster.set_filter(|envelope| match envelope.message {
+            Message::Sync(SyncMessage::Request(Item::Terms { end, .. }))
+                if *end <= 4 * SEGMENT_TERMS =>
+            {
+                Delivery::Drop
+            }
+            _ => Delivery::Deliver,
+        });
+        cluster.start_operator(wiped)?;
+        let lacks_only_terms = |cluster: &Cluster| {
+            let status = cluster.get_frontend(wiped).unwrap().get_status();
+            status.restrictions.get_restrictions() == [Restriction::TermsIncomplete]
+        };
+        cluster.run_until(15_000, |cluster| lacks_only_terms(cluster))?;
+        cluster.stop_operator(OperatorId(3));
+        let can_prove = |cluster: &Cluster| {
+            let frontend = cluster.get_frontend(wiped).unwrap();
+            (frontend.prove_receipt(vidalia_types::ReceiptId(1), None)).is_ok()
+        };
+        for _ in 0..2 {
+            cluster.run_for(10_000)?;
+            cluster.run_until_checkpoint(&list_operators(0..2), 20_000)?;
+            assert!(lacks_only_terms(&cluster) && !can_prove(&cluster));
+            stop_operators(&mut cluster, &quorum);
+            start_operators(&mut cluster, &quorum)?;
+        }
+        cluster.set_filter(|_| Delivery::Deliver);
+        cluster.run_until(60_000, |cluster| can_prove(cluster))?;
+        cluster.run_until_checkpoint(&quorum, 10_000)?;
+    }
+    Ok(())
 }
 
 #[test]

@@ -185,7 +185,7 @@ async fn start_rebuild_with_deferred_terms(segment_count: usize, plan: ClusterPl
     wait_for_status(&cluster, TARGET, |status| status["latest_period"].is_u64()).await;
     let status = cluster.get_path(TARGET, "/v1/status").await.json;
     assert_eq!(status["sync"]["phase"], "terms", "{status}");
-    assert_eq!(status["consensus"]["is_voting"], false);
+    assert_eq!(status["restrictions"][0], "terms_incomplete");
     assert_eq!(status["signing"], false);
     for path in ["/readyz", "/v1/receipts/1/proof", "/v1/checkpoints/latest"] {
         assert_eq!(cluster.get_path(TARGET, path).await.status, 503, "{path}");
@@ -194,8 +194,12 @@ async fn start_rebuild_with_deferred_terms(segment_count: usize, plan: ClusterPl
 }
 
 #[tokio::test]
-async fn follow_ledger_without_voting_until_deferred_terms_arrive() {
+async fn vote_without_answering_until_deferred_terms_arrive() {
     let mut cluster = start_rebuild_with_deferred_terms(64, ClusterPlan::default()).await;
+    wait_for_status(&cluster, TARGET, |status| {
+        status["consensus"]["is_voting"] == true
+    })
+    .await;
     remove_barrier(&cluster);
     wait_for_status(&cluster, TARGET, |status| status["signing"] == true).await;
     assert_eq!(count_sealed_terms_files(&cluster), 64);
