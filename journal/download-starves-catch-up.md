@@ -13,5 +13,7 @@ A comparison of sizes would need those of the missing blocks and the rate of the
 
 **Test.** `catch_up_by_blocks_after_a_snapshot_that_is_outdated_at_its_arrival` in crates/simulator/tests/catch_up.rs fails without the fix.
 
-**Open.** In one run of the finder's case after the fix, the operator signed again after 254 s, against 72 s with blocks alone.
-`download_no_snapshot_that_is_larger_than_the_missing_blocks` is expected to fail.
+**The first download.** In one run of the finder's case after that fix, the operator signed again after 254 s, against 72 s with blocks alone.
+The peers do know both sizes, so each now samples eight of the missing blocks and omits an offer that is larger. A peer that has pruned them
+still offers, because it cannot tell whether another keeps them; so does a faulty one. After 20 s of slow blocks the operator asks for all offers.
+Test: `download_no_snapshot_that_is_larger_than_the_missing_blocks`.

@@ -495,13 +495,11 @@ fn measure_recovery_bytes(are_snapshots_offered: bool) -> Result<usize, Violatio
 }
 
 #[test]
-#[should_panic(expected = "known issue: a snapshot is larger than the blocks that it skips")]
 fn download_no_snapshot_that_is_larger_than_the_missing_blocks() {
     let [block_bytes, actual_bytes] =
         [false, true].map(|is_offered| measure_recovery_bytes(is_offered).unwrap());
     assert!(
         actual_bytes <= block_bytes * 3 / 2,
-        "known issue: a snapshot is larger than the blocks that it skips: \
-         actual_bytes {actual_bytes}, block_bytes {block_bytes}"
+        "actual_bytes {actual_bytes}, block_bytes {block_bytes}"
     );
 }

@@ -93,6 +93,8 @@ pub enum Message {
         end: Height,
         slots: Vec<SignatureSlot>,
     },
+    /// Like `ListOffers`, without the snapshots that are larger than the blocks after this height.
+    ListSmallerOffers(Height),
 }
 
 impl Message {
@@ -111,6 +113,7 @@ impl Message {
         matches!(
             self,
             Self::ListOffers
+                | Self::ListSmallerOffers(_)
                 | Self::Request(_)
                 | Self::ListPeers(_)
                 | Self::LimitNextPage(_)

@@ -27,6 +27,7 @@ use crate::{
     record_proof::read_record_proof,
     served_snapshots::ServedSnapshots,
     signature_transfer::store_signatures,
+    survey::are_blocks_smaller,
 };
 
 /// Time without a request of a snapshot download after which snapshot files are closed.
@@ -127,12 +128,17 @@ impl SyncServer {
     ) -> Job<(Option<Message>, usize)> {
         (self.request_ms, self.client) = (now_ms, client);
         if let Message::ListOffers
+        | Message::ListSmallerOffers(_)
         | Message::Request(
             Item::Manifest(_) | Item::TermsRoots { .. } | Item::Terms { .. } | Item::Chunk(_),
         ) = request
         {
             self.idle_deadline_ms = Some(now_ms + IDLE_TIMEOUT_MS);
         }
+        let client_height = match request {
+            Message::ListSmallerOffers(height) => Some(height),
+            _ => None,
+        };
         let item = match request {
             Message::LimitNextPage(byte_count) => {
                 self.page_limits.insert(client, byte_count);
@@ -158,7 +164,14 @@ impl SyncServer {
         let server = self.clone();
         Job::new(Queue::Transfer, "serve_sync", move || {
             let mut hashed_bytes = 0;
-            let reply = server.build_reply(item, &mut hashed_bytes);
+            let reply = match item {
+                Some(item) => server.build_response(item, &mut hashed_bytes),
+                None => {
+                    let offers = (server.list_offers(client_height, &mut hashed_bytes))
+                        .inspect_err(|error| tracing::warn!(%error, "cannot list the snapshots"));
+                    Some(Message::Offers(offers.unwrap_or_default()))
+                }
+            };
             let read_bytes = hashed_bytes + reply.as_ref().map_or(0, Message::get_item_bytes);
             (reply, read_bytes)
         })
@@ -188,16 +201,11 @@ impl SyncServer {
         })
     }
 
-    /// Returns the reply to a request for `item` or, if it is `None`, for the offers. Data that
-    /// cannot be read is reported as absent, except checkpoints: nothing else tells a client that
-    /// this server holds them, so that request gets no reply and is repeated.
-    fn build_reply(&self, item: Option<Item>, hashed_bytes: &mut usize) -> Option<Message> {
+    /// Data that cannot be read is reported as absent, except checkpoints: nothing else tells a client
+    /// that this server holds them, so that request gets no reply and is repeated.
+    fn build_response(&self, item: Item, hashed_bytes: &mut usize) -> Option<Message> {
         let report_error =
             |error: &_| tracing::warn!(?item, %error, "cannot serve a state sync request");
-        let Some(item) = item else {
-            let offers = self.list_offers().inspect_err(report_error);
-            return Some(Message::Offers(offers.unwrap_or_default()));
-        };
         match self.read_item(item, hashed_bytes).inspect_err(report_error) {
             Err(_) if matches!(item, Item::Checkpoints { .. }) => None,
             result => Some(Message::Response {
@@ -207,12 +215,25 @@ impl SyncServer {
         }
     }
 
-    fn list_offers(&self) -> LedgerResult<Vec<Offer>> {
+    fn list_offers(
+        &self,
+        client_height: Option<Height>,
+        read_bytes: &mut usize,
+    ) -> LedgerResult<Vec<Offer>> {
         let snapshots = self.open_snapshots(true)?;
-        let offers = snapshots.manifests.iter().map(|manifest| Offer {
-            checkpoint: manifest.checkpoint,
-            summary: manifest.summary,
-        });
+        let is_useful = |manifest: &&Manifest| {
+            (self.log.as_ref().zip(client_height)).is_none_or(|(log, height)| {
+                !are_blocks_smaller(log, height, &manifest.summary, read_bytes)
+            })
+        };
+        let offers = snapshots
+            .manifests
+            .iter()
+            .filter(is_useful)
+            .map(|manifest| Offer {
+                checkpoint: manifest.checkpoint,
+                summary: manifest.summary,
+            });
         Ok(offers.take(MAX_OFFERS).collect())
     }
 

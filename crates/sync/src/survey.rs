@@ -7,9 +7,12 @@
 use std::sync::Arc;
 
 use vidalia_crypto::SignatureScheme;
-use vidalia_types::{BlsPublicKey, Committee, Genesis, Height, OperatorId, Parameters};
+use vidalia_storage::LogReader;
+use vidalia_types::{
+    BlsPublicKey, Committee, Genesis, Height, OperatorId, Parameters, StateSummary, encode,
+};
 
-use crate::{BlockHolders, Offer, catch_up::HeightClaims, offers::OfferTable};
+use crate::{BlockHolders, Message, Offer, catch_up::HeightClaims, offers::OfferTable};
 
 /// Time over which the progress of block catch-up is measured, and between requests for offers.
 const SURVEY_INTERVAL_MS: u64 = 2_000;
@@ -22,6 +25,37 @@ const MIN_LEAD_INTERVALS: u64 = 3;
 /// Number of consecutive stalled intervals after which an operator that should keep all blocks
 /// takes a snapshot all the same, because its peers may have pruned them.
 const MAX_STALLED_INTERVALS: u64 = 10;
+
+/// Most blocks that are preferred to a snapshot. Catch-up needs a round trip for 200 empty ones.
+const MAX_PREFERRED_BLOCKS: u64 = 36_000;
+const SAMPLE_COUNT: u64 = 8;
+
+/// Estimates from a sample whether `log` has the blocks from `height` up to the state `summary`, and
+/// they are smaller than its snapshot. Adds the bytes of the sample to `read_bytes`.
+pub(crate) fn are_blocks_smaller(
+    log: &LogReader,
+    height: Height,
+    summary: &StateSummary,
+    read_bytes: &mut usize,
+) -> bool {
+    let block_count = summary.height.0.saturating_sub(height.0);
+    let max_sample_bytes = vidalia_ledger::estimate_snapshot_bytes(summary) * SAMPLE_COUNT;
+    let mut sample_bytes = 0;
+    (1..=MAX_PREFERRED_BLOCKS).contains(&block_count)
+        && (0..SAMPLE_COUNT).all(|index| {
+            let height = Height(height.0 + 1 + index * block_count / SAMPLE_COUNT);
+            let (Ok(Some((block, _))), Ok(Some(batches))) =
+                (log.read_block(height), log.read_batches(height))
+            else {
+                return false;
+            };
+            let payload_bytes = batches.iter().map(|batch| batch.payload.len());
+            let byte_count = encode(&block).len() + payload_bytes.sum::<usize>();
+            *read_bytes += byte_count;
+            sample_bytes += byte_count as u64;
+            sample_bytes * block_count < max_sample_bytes
+        })
+}
 
 /// Asks the peers that are ahead for their snapshots.
 pub struct SnapshotSurvey {
@@ -102,6 +136,14 @@ impl SnapshotSurvey {
             self.next_request_ms = now_ms + SURVEY_INTERVAL_MS;
         }
         peers
+    }
+
+    /// Returns the message for the peers of `poll_requests`. After a long stall any snapshot will do.
+    pub fn build_request(&self, executed: Height) -> Message {
+        match self.stalled_count < MAX_STALLED_INTERVALS {
+            true => Message::ListSmallerOffers(executed),
+            false => Message::ListOffers,
+        }
     }
 
     /// Returns whether block catch-up was slower than the chain in the previous interval.

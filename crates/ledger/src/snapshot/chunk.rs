@@ -5,7 +5,7 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_governance::{Governance, LeavesError};
 use vidalia_merkle::{CHUNK_LENGTH, CHUNK_LEVEL, Record, compute_root, hash_leaves, hash_records};
-use vidalia_types::{Genesis, Hash, decode};
+use vidalia_types::{Genesis, Hash, StateSummary, decode};
 use zerocopy::FromBytes;
 
 use crate::{
@@ -15,6 +15,12 @@ use crate::{
 };
 
 const PACKED_RECEIPT_BYTES: u64 = 9;
+
+/// Returns about the bytes of the receipts and accounts that a download of the state `summary` fetches.
+pub fn estimate_snapshot_bytes(summary: &StateSummary) -> u64 {
+    summary.receipts.size * PACKED_RECEIPT_BYTES
+        + summary.accounts.size * size_of::<AccountRecord>() as u64
+}
 
 /// The kind of the items in a chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]

@@ -19,7 +19,7 @@ mod source;
 mod writer;
 
 pub use assembler::SnapshotAssembler;
-pub use chunk::{ChunkId, Section, decode_governance, verify_chunk};
+pub use chunk::{ChunkId, Section, decode_governance, estimate_snapshot_bytes, verify_chunk};
 pub use directory::{SNAPSHOT_SUFFIX, discard_snapshots};
 pub use manifest::Manifest;
 pub use paged_manifest::{PagedManifest, TermsRootsPage};

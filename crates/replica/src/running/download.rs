@@ -106,7 +106,7 @@ impl Running {
         ) {
             host.send_message(
                 Recipient::Operator(peer),
-                Message::Sync(SyncMessage::ListOffers),
+                Message::Sync(self.survey.build_request(self.summary.height)),
             );
         }
         if let Some(height) = self.survey.try_select_height(now.monotonic_ms) {

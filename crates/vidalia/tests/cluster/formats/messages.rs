@@ -270,6 +270,7 @@ fn encode_recovery_messages() -> Samples {
                 bytes: [33; _],
             }],
         },
+        sync::Message::ListSmallerOffers(end),
     ];
     let history_messages = [
         catch_up::Message::Request(catch_up::Request::Blocks {
