@@ -13,6 +13,7 @@ from threading import Thread
 from typing import TypeVar
 
 import httpx
+import schemathesis
 from nacl.signing import SigningKey
 
 from devnet import Devnet
@@ -57,14 +58,21 @@ class Gateway:
         self.url = f"http://{wait_until('the gateway listens', find_address)}"
         self.http.base_url = httpx.URL(self.url)
         wait_until("the gateway is ready", lambda: self.http.get("/readyz").is_success)
+        self._description = schemathesis.openapi.from_dict(self.http.get("/v1/openapi.json").json())
 
     def kill_process(self) -> None:
         self.process.kill()
         self.process.wait()
 
     def call_route(self, request_line: str, body: object = None, status: int = 200) -> JsonObject:
-        response = self.http.request(*request_line.split(" "), json=body)
+        """Also checks the answer against the gateway's description."""
+        method, path = request_line.split(" ")
+        response = self.http.request(method, path, json=body)
         assert response.status_code == status, response.text[:2_000]
+        if status in (200, 409):
+            operation = self._description.find_operation_by_path(method, path)
+            assert operation, request_line
+            operation.validate_response(response)
         result: JsonObject = response.json()
         return result
 
