@@ -38,9 +38,16 @@ class Gateway:
         self.devnet, self.directory, self.options = devnet, directory, options
         self.token_file, self.log_file = directory / "token", directory / "gateway.log"
         self.token_file.write_text(TOKEN + "\n")
-        headers = {"authorization": f"Bearer {TOKEN}"}
-        self.http = httpx.Client(headers=headers, timeout=TIMEOUT_S, trust_env=False)
         self._keys: dict[int, SigningKey] = {}
+
+    def send_call(
+        self, request_line: str, body: object = None, authorization: str = f"Bearer {TOKEN}"
+    ) -> httpx.Response:
+        """Each call has its own client: a shared pool closes sockets that other threads use."""
+        method, path = request_line.split(" ")
+        headers = {"authorization": authorization}
+        with httpx.Client(headers=headers, verify=False, trust_env=False) as http:
+            return http.request(method, self.url + path, json=body, timeout=TIMEOUT_S)
 
     def build_command(self) -> list[str]:
         options = [f"--token-file={self.token_file}", "--listen-address=127.0.0.1:0", "--json"]
@@ -56,9 +63,10 @@ class Gateway:
             return json.loads(lines[0])["fields"]["address"] if lines else None
 
         self.url = f"http://{wait_until('the gateway listens', find_address)}"
-        self.http.base_url = httpx.URL(self.url)
-        wait_until("the gateway is ready", lambda: self.http.get("/readyz").is_success)
-        self._description = schemathesis.openapi.from_dict(self.http.get("/v1/openapi.json").json())
+        wait_until("the gateway is ready", lambda: self.send_call("GET /readyz").is_success)
+        self._description = schemathesis.openapi.from_dict(
+            self.send_call("GET /v1/openapi.json").json()
+        )
 
     def kill_process(self) -> None:
         self.process.kill()
@@ -66,11 +74,10 @@ class Gateway:
 
     def call_route(self, request_line: str, body: object = None, status: int = 200) -> JsonObject:
         """Also checks the answer against the gateway's description."""
-        method, path = request_line.split(" ")
-        response = self.http.request(method, path, json=body)
+        response = self.send_call(request_line, body)
         assert response.status_code == status, response.text[:2_000]
         if status in (200, 409):
-            operation = self._description.find_operation_by_path(method, path)
+            operation = self._description.find_operation_by_path(*request_line.split(" "))
             assert operation, request_line
             operation.validate_response(response)
         result: JsonObject = response.json()
@@ -122,7 +129,6 @@ def start_gateway(
         yield gateway
     finally:
         gateway.kill_process()
-        gateway.http.close()
 
 
 class Receiver:

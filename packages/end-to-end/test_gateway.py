@@ -10,7 +10,6 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-import httpx
 import pytest
 
 from devnet import Devnet, start_devnet
@@ -280,11 +279,11 @@ def test_list_exactly_the_changes_of_a_holder_in_pages(gateway: Gateway) -> None
 
 
 def test_refuse_bad_calls(gateway: Gateway) -> None:
-    description = httpx.get(f"{gateway.url}/v1/openapi.json", trust_env=False).json()
+    description = gateway.send_call("GET /v1/openapi.json").json()
     for path, methods in (description["paths"] | {"/unknown": {"get": {}}}).items():
         for method, operation in methods.items():
             for token in ("", f"Bearer {TOKEN[:-1]}"):
-                response = gateway.http.request(method, path, headers={"authorization": token})
+                response = gateway.send_call(f"{method} {path}", authorization=token)
                 assert response.status_code == (200 if operation.get("security") == [] else 401)
 
     signer, release = gateway.describe_signer(60), {"kind": "release", "receipt": 60}
@@ -312,7 +311,7 @@ def test_refuse_bad_calls(gateway: Gateway) -> None:
     assert gateway.call_route(f"GET /v1/requests/{'00' * 32}")["status"] == "unknown"
 
     with ThreadPoolExecutor(12) as pool:
-        responses = list(pool.map(gateway.http.get, ["/v1/accounts/60/portfolio"] * 12))
+        responses = list(pool.map(gateway.send_call, ["GET /v1/accounts/60/portfolio"] * 12))
     assert sorted(response.status_code for response in responses) == [200] * 8 + [429] * 4
 
 

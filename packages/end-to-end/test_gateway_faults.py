@@ -74,9 +74,7 @@ def test_return_no_replayed_or_forged_record(devnet: Devnet, tmp_path: Path) -> 
         gateway.call_route("POST /v1/checks/unencumbered", {"receipts": [7], "holder": 7}, 503)
 
 
-def test_prepare_at_the_live_version_if_a_recent_proof_lacks_the_holding(
-    devnet: Devnet, tmp_path: Path
-) -> None:
+def test_see_a_transfer_that_a_recent_proof_lacks(devnet: Devnet, tmp_path: Path) -> None:
     def replay_first_answer(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
         recorded.extend([] if recorded else [forward_call(http, path, body)])
         return recorded[0]
@@ -91,6 +89,11 @@ def test_prepare_at_the_live_version_if_a_recent_proof_lacks_the_holding(
         gateway.prepare_request(17, {"kind": "transfer", "receipt": 17, "to": 19})
         devnet.run_as_account(17, "transfer", "--receipt=17", "--to=18")
         assert gateway.commit_operation(18, "transfer", 17, to=19)["outcome"] == "committed"
+
+        recorded.clear()
+        gateway.prepare_request(19, {"kind": "transfer", "receipt": 17, "to": 20})
+        devnet.run_as_account(19, "transfer", "--receipt=17", "--to=21")
+        assert gateway.call_route("GET /v1/receipts/17")["holder"] == 21
 
 
 def test_resolve_a_request_whose_acknowledgments_were_false(devnet: Devnet, tmp_path: Path) -> None:
@@ -127,11 +130,13 @@ def test_work_without_one_operator_and_state_nothing_without_two(tmp_path: Path)
             body = gateway.prepare_request(8, {"kind": "release", "receipt": 7})
             os.kill(second, signal.SIGSTOP)
             gateway.call_route("POST /v1/checks/collateral", {"receipts": [7], "pledgee": 8}, 503)
-            wait_until("it is not ready", lambda: gateway.http.get("/readyz").status_code == 503)
+            wait_until(
+                "it is not ready", lambda: gateway.send_call("GET /readyz").status_code == 503
+            )
         finally:
             os.kill(first, signal.SIGCONT)
             os.kill(second, signal.SIGCONT)
-        wait_until("it is ready", lambda: gateway.http.get("/readyz").is_success)
+        wait_until("it is ready", lambda: gateway.send_call("GET /readyz").is_success)
         assert gateway.submit_request(body, 409)["status"] == "expired"
         assert gateway.call_route("GET /v1/receipts/7")["pledgee"] == 8
 
