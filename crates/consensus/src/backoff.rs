@@ -44,7 +44,11 @@ impl Backoff {
 
     /// Records the end of a view whose leader was responsive but late.
     pub fn record_failure(&mut self, timing: &Timing, now_ms: u64) {
-        self.failure_count = self.get_max_failures().min(self.failure_count + 1);
+        // Faulty members cannot lengthen the round trip to the nearest quorum, so it leaves no doubt.
+        let count = self
+            .failure_count
+            .max(u32::from(self.is_network_slow) * FREE_FAILURES);
+        self.failure_count = self.get_max_failures().min(count + 1);
         self.fast_commit_count = 0;
         self.next_decay_ms = now_ms + timing.backoff_decay_ms.max(4 * self.get_timeout_ms(timing));
     }

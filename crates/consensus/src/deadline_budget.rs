@@ -6,10 +6,10 @@
 //! one. Round trips count only up to the nearest quorum, so faulty members can only shorten them.
 //!
 //! No measurement shows a slow voter that is needed only because faulty ones withhold their votes, but
-//! leaders that commit and are then replaced for slowness do. If those were faulty, they count among
-//! the faulty ones in a row. Either way their terms are free, and later leaders get them as *slack*.
+//! views that time out do. If their leaders were faulty, they count among the faulty ones in a row. Either
+//! way their terms are free, and from the next commit on every deadline has them as *slack*.
 
-use vidalia_types::limits::MAX_CHECKPOINT_LAG_MS;
+use vidalia_types::limits::{MAX_CHECKPOINT_LAG_MS, PERIOD_MS};
 
 use crate::timing::Timing;
 
@@ -17,10 +17,32 @@ use crate::timing::Timing;
 pub(crate) const ROUNDS_UNTIL_COMMIT: u64 = 3;
 /// The faulty successors of a failed leader with which a period must be on time.
 const MAX_FAULTY_SUCCESSORS: u64 = 5;
-/// Most replaced leaders whose terms become slack.
-pub(crate) const MAX_SLOW_VIEWS: u64 = 2;
+/// Most replaced leaders whose terms become slack, which leaves a period a second for its signing.
+const MAX_SLOW_VIEWS: u64 = 4;
+/// Time without a timeout after which the first of them is forgotten, and then each further one.
+const SLOW_VIEW_LIFETIMES_MS: (u64, u64) = (15 * PERIOD_MS, 5 * PERIOD_MS);
 /// A successor's term, in percent of the timeout.
 const TERM_PERCENT: u64 = 55;
+
+/// The recent views that have timed out. They expire one by one, because losing all slack at once would
+/// cost as many honest leaders again.
+#[derive(Default)]
+pub(crate) struct SlowViews {
+    count: u64,
+    last_ms: u64,
+}
+
+impl SlowViews {
+    pub fn record_failure(&mut self, now_ms: u64) {
+        (self.count, self.last_ms) = (MAX_SLOW_VIEWS.min(self.count_recent(now_ms) + 1), now_ms);
+    }
+
+    pub fn count_recent(&self, now_ms: u64) -> u64 {
+        let (first_ms, further_ms) = SLOW_VIEW_LIFETIMES_MS;
+        let overdue_ms = now_ms.checked_sub(self.last_ms + first_ms);
+        (self.count).saturating_sub(overdue_ms.map_or(0, |ms| 1 + ms / further_ms))
+    }
+}
 
 /// The delays of a round under any leader.
 #[derive(Clone, Debug, Default)]
@@ -52,7 +74,7 @@ pub(crate) struct DeadlineBudget {
     /// A round in which every link is as slow as it recently was once. A round waits for its
     /// slowest link, so under loss or load that is typical.
     slow_round_ms: u64,
-    /// The recent views that committed and were then replaced for slowness.
+    /// See `SlowViews`.
     slow_view_count: u64,
 }
 
@@ -70,7 +92,7 @@ impl DeadlineBudget {
         // What a term does not allow for counts twice: load also delays verification.
         let term_round_ms = timing.timeout_ms * TERM_PERCENT / (100 * ROUNDS_UNTIL_COMMIT);
         // Slack would only delay the backoff on a network that is too slow for the configured timeout.
-        let needs_backoff = median_ms > Some(max_ms) || timeout_ms > timing.timeout_ms;
+        let needs_backoff = median_ms > Some(max_ms);
         Self {
             timeout_ms,
             slow_view_count: slow_view_count * u64::from(!needs_backoff),
@@ -88,8 +110,15 @@ impl DeadlineBudget {
         duration_ms + round_count * self.excess_ms
     }
 
+    /// Returns the configured timeout with all slack.
+    fn compute_slack_timeout_ms(&self) -> u64 {
+        self.configured_timeout_ms * (100 + self.slow_view_count * TERM_PERCENT) / 100
+    }
+
+    /// Returns the slack that the backoff does not already give.
     fn compute_slack_ms(&self) -> u64 {
-        self.slow_view_count * self.configured_timeout_ms * TERM_PERCENT / 100
+        self.compute_slack_timeout_ms()
+            .saturating_sub(self.timeout_ms)
     }
 
     /// Returns the least time from the start of a view for what takes `round_count` rounds.
@@ -105,17 +134,18 @@ impl DeadlineBudget {
 
     /// Returns the time for the first proposal of a view, if commits are usually `interval_ms` apart.
     pub fn compute_opening_ms(&self, interval_ms: u64) -> u64 {
-        (interval_ms * 5 / 2).max(self.extend_duration(self.timeout_ms / 3, 2))
+        (interval_ms * 5 / 2)
+            .max(self.extend_duration(self.timeout_ms / 3 + self.compute_slack_ms() / 2, 2))
     }
 
     /// Returns the time between two commits. After an honest complaint no backoff applies, so that a
     /// view lasts for the shortest honest timeout, and not for the longest.
     pub fn compute_commit_ms(&self, has_honest_complaint: bool) -> u64 {
         let timeout_ms = match has_honest_complaint {
-            true => self.configured_timeout_ms,
-            false => self.timeout_ms,
+            true => self.compute_slack_timeout_ms(),
+            false => self.timeout_ms + self.compute_slack_ms(),
         };
-        self.extend_duration(timeout_ms + self.compute_slack_ms(), ROUNDS_UNTIL_COMMIT)
+        self.extend_duration(timeout_ms, ROUNDS_UNTIL_COMMIT)
     }
 
     /// Returns the time for `commit_count` commits in a row.
@@ -175,7 +205,9 @@ impl DeadlineBudget {
     /// Like `find_closing_lag_ms`, for a leader that has committed under an increased timeout. It cannot
     /// keep that to delay periods: only a successor can show whether the network is still slow.
     pub fn compute_backoff_lag_ms(&self, start_lag_ms: i64) -> u64 {
-        let lag_ms = self.configured_timeout_ms.max(MAX_CHECKPOINT_LAG_MS / 2);
+        let lag_ms = self
+            .compute_slack_timeout_ms()
+            .max(MAX_CHECKPOINT_LAG_MS / 2);
         (self.extend_duration(lag_ms, ROUNDS_UNTIL_COMMIT))
             .max(self.backoff_term_ms.saturating_add_signed(start_lag_ms))
     }

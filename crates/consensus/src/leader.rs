@@ -30,7 +30,7 @@ pub(crate) struct ProposalInputs<'a> {
     pub pacer: &'a CheckpointPacer,
     pub view_certificate: ComplaintCertificate,
     pub max_final_height: Height,
-    /// True while a period is late, so that blocks carry only time.
+    /// True while a period is late, so that no vote should wait for a batch.
     pub is_closing_urgent: bool,
 }
 
@@ -285,11 +285,14 @@ impl Leader {
     ) -> Option<(Block, bool)> {
         let tip = inputs.chain.compute_tip(&inputs.chain.highest).ok()?;
         let timestamp_ms = now.unix_ms.max(tip.position.timestamp_ms + 1);
-        if Capacity::is_quorum_saturated(context, now.monotonic_ms, inputs.peers) {
+        let is_saturated = Capacity::is_quorum_saturated(context, now.monotonic_ms, inputs.peers);
+        // Even reported batches delay the closing of a period in a new view, or without spare CPU time.
+        let has_spare_time = !is_saturated && inputs.chain.committed.round.view == round.view;
+        if is_saturated {
             self.selector.record_saturation(context, now.monotonic_ms);
         }
         let batches = if tip.is_final
-            || inputs.is_closing_urgent
+            || (inputs.is_closing_urgent && !has_spare_time)
             || !may_order_batches(round, inputs.chain.committed.round)
         {
             Vec::new()
@@ -308,7 +311,7 @@ impl Leader {
                 now.monotonic_ms,
                 (inputs.lanes, inputs.peers),
                 &tip.position,
-                allowance,
+                (allowance, inputs.is_closing_urgent),
             )
         };
         let block = Block {

@@ -9,7 +9,7 @@ use vidalia_types::{Now, limits::MAX_CHECKPOINT_LAG_MS};
 
 use crate::{
     backoff::Backoff,
-    deadline_budget::{DeadlineBudget, MAX_SLOW_VIEWS, Measurements, ROUNDS_UNTIL_COMMIT},
+    deadline_budget::{DeadlineBudget, Measurements, ROUNDS_UNTIL_COMMIT, SlowViews},
     latency::Durations,
     timing::Timing,
 };
@@ -103,9 +103,8 @@ pub(crate) struct LeaderMonitor {
     was_opening_late: bool,
     /// The views that have ended since the last fresh commit.
     failed_view_count: u64,
-    /// When each of the latest views ended that had committed and was then too slow.
-    slow_views_ms: VecDeque<u64>,
-    /// How many of those were recent at the last fresh commit.
+    slow_views: SlowViews,
+    /// Their count at the last fresh commit.
     slow_view_count: u64,
     /// The leaders since the last fresh commit that were silent at the end of their view and since.
     silent_leaders: BTreeSet<usize>,
@@ -123,7 +122,7 @@ impl LeaderMonitor {
             is_proposal_awaited: false,
             was_opening_late: false,
             failed_view_count: 0,
-            slow_views_ms: VecDeque::new(),
+            slow_views: SlowViews::default(),
             slow_view_count: 0,
             silent_leaders: BTreeSet::new(),
         }
@@ -271,9 +270,9 @@ impl LeaderMonitor {
         } else {
             self.was_opening_late
         };
-        if has_failed && self.progress_ms.len() > 1 {
-            self.slow_views_ms.push_front(observed.now_ms);
-            self.slow_views_ms.truncate(MAX_SLOW_VIEWS as usize);
+        // Before the first commit, views time out because members are still starting.
+        if has_failed && self.commit_intervals.find_percentile_ms(0).is_some() {
+            self.slow_views.record_failure(observed.now_ms);
         }
         if has_failed {
             self.backoff.record_failure(&self.timing, observed.now_ms);
@@ -314,9 +313,7 @@ impl LeaderMonitor {
         }
         (self.progress_timestamp_ms, self.was_opening_late) = (highest_ms, false);
         self.failed_view_count = 0;
-        (self.slow_views_ms)
-            .retain(|end_ms| now.monotonic_ms < end_ms + self.timing.slow_view_lifetime_ms);
-        self.slow_view_count = self.slow_views_ms.len() as u64;
+        self.slow_view_count = self.slow_views.count_recent(now.monotonic_ms);
         self.silent_leaders.clear();
         let interval_ms = now.monotonic_ms - self.get_last_progress_ms();
         self.commit_intervals.record_sample(interval_ms);

@@ -38,6 +38,7 @@ mod proposal;
 mod relays;
 pub mod safety;
 mod timing;
+mod unreported_limit;
 mod voter;
 
 pub use certificate::verify_certificate;

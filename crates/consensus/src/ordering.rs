@@ -9,6 +9,7 @@ use crate::{
     context::Context,
     lanes::{Lane, Lanes, Slot},
     peers::Peers,
+    unreported_limit::UnreportedLimit,
 };
 
 /// Views after that of the last commit in which blocks may have batches.
@@ -57,6 +58,7 @@ pub(crate) struct Selector {
     pub last_quorum: u128,
     /// How long a ready batch waits for the reports of that quorum, as of `certified_ms`.
     grace_ms: u64,
+    unreported: UnreportedLimit,
     certified_ms: u64,
 }
 
@@ -70,6 +72,7 @@ impl Selector {
             excess_bytes: 0,
             last_quorum: 0,
             grace_ms: context.timing.repair_grace_ms,
+            unreported: UnreportedLimit::new(context),
             certified_ms: now_ms,
         }
     }
@@ -91,6 +94,8 @@ impl Selector {
         let hold_ms = (self.get_hold_ms(now_ms) + excess_ms).min(timing.hold_limit_ms.end);
         self.hold_end_ms = now_ms + hold_ms * 100 / HOLD_DECAY_PERCENT;
         self.last_quorum = signers;
+        self.unreported
+            .record_round(context, batch_wait_ms.min(duration_ms));
         let elapsed_ms = now_ms - std::mem::replace(&mut self.certified_ms, now_ms);
         self.grace_ms = (2 * duration_ms)
             .max(
@@ -123,15 +128,16 @@ impl Selector {
         !(0..self.demoted_until_ms.len()).all(|lane| self.is_optimistic(context, now_ms, lane))
     }
 
-    /// Iterates over the batches of `lane` that voters can be expected to hold, like `iterate_due_times`:
-    /// what the last quorum reports or, since some of those may lie, what has been ready for a while.
+    /// Iterates over the batches of `lane` that voters can be expected to hold: what the last quorum reports
+    /// or, since some of those may lie, what has been ready for a while. Each has its due time, and whether
+    /// that quorum reports it.
     fn iterate_orderable<'a>(
         &self,
         context: &Context,
         now_ms: u64,
         (lanes, peers): (&'a Lanes, &Peers),
         (lane, ordered_sequence): (usize, u64),
-    ) -> impl Iterator<Item = (u64, u64, &'a Slot)> {
+    ) -> impl Iterator<Item = (u64, bool, &'a Slot)> {
         let state = &lanes.lanes[lane];
         let reports = lanes.iterate_reports(context, peers, lane).enumerate();
         let by_last_quorum = reports.filter(|(member, _)| self.last_quorum >> member & 1 == 1);
@@ -147,6 +153,9 @@ impl Selector {
                     || (is_small && is_aged && self.is_optimistic(context, now_ms, lane))
                     || state.is_forked(now_ms)
             })
+            .map(move |(sequence, due_ms, slot)| {
+                (due_ms, Some(sequence) <= reported_sequence, slot)
+            })
     }
 
     /// Returns whether the block after `parent` may have a batch of a throttled lane.
@@ -157,25 +166,32 @@ impl Selector {
             && self.forked_batch_period.replace(period) != Some(period)
     }
 
-    /// Chooses the batches of a block with `allowance` on top of `parent`.
+    /// Chooses the batches of a block with `allowance` on top of `parent`. If it `is_urgent`, no vote
+    /// should wait for one of them.
     pub fn select_batches(
         &mut self,
         context: &Context,
         now_ms: u64,
         (lanes, peers): (&Lanes, &Peers),
         parent: &ChainPosition,
-        allowance: usize,
+        (allowance, is_urgent): (usize, bool),
     ) -> Vec<BatchReference> {
         let mut candidates = Vec::new();
         for lane in 0..context.get_member_count() {
             let ordered_sequence = parent.lane_sequences.get(&context.get_operator(lane));
             let position = (lane, ordered_sequence.copied().unwrap_or(0));
             let batches = self.iterate_orderable(context, now_ms, (lanes, peers), position);
-            candidates.extend(batches.map(|(_, due_ms, slot)| (due_ms, lane, slot)));
+            candidates.extend(
+                batches.map(|(due_ms, is_reported, slot)| (due_ms, lane, is_reported, slot)),
+            );
         }
-        candidates.sort_by_key(|(due_ms, _, _)| *due_ms);
+        candidates.sort_by_key(|(due_ms, ..)| *due_ms);
         let (mut references, mut byte_count, mut has_forked_lane) = (Vec::new(), 0, false);
-        for (due_ms, lane, slot) in candidates {
+        self.unreported.used_bytes = 0;
+        for (due_ms, lane, is_reported, slot) in candidates {
+            if !is_reported && (is_urgent || self.unreported.is_reached()) {
+                continue;
+            }
             // The excess of a large batch must not delay the lanes that stay within their shares.
             let exceeds_share = due_ms > now_ms;
             let charged_bytes = byte_count + usize::from(exceeds_share) * self.excess_bytes;
@@ -197,6 +213,7 @@ impl Selector {
                 digest: slot.batch.get_digest(),
             });
             byte_count += slot.weight;
+            self.unreported.used_bytes += usize::from(!is_reported) * slot.weight;
         }
         self.excess_bytes = (self.excess_bytes + byte_count).saturating_sub(allowance);
         references

@@ -30,8 +30,6 @@ pub(crate) struct Timing {
     pub write_limit_ms: Range<u64>,
     /// Time in a view after which its leader may no longer use an increased timeout to delay periods.
     pub backoff_term_ms: u64,
-    /// How long a leader that was replaced for slowness gives later ones slack.
-    pub slow_view_lifetime_ms: u64,
     /// Time without a failed view after which one is forgotten.
     pub backoff_decay_ms: u64,
     /// Time without a member's messages, or its echoes, after which the next one counts as its return.
@@ -151,7 +149,6 @@ impl Timing {
             write_ms: timeout_ms / 10,
             write_limit_ms: 2 * timeout_ms..32 * timeout_ms,
             backoff_term_ms: 2 * PERIOD_MS,
-            slow_view_lifetime_ms: 15 * PERIOD_MS,
             backoff_decay_ms: 5 * PERIOD_MS,
             min_absence_ms: PERIOD_MS,
             complaint_lifetime_ms: MAX_CHECKPOINT_LAG_MS,

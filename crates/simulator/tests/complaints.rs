@@ -68,11 +68,6 @@ fn sign_on_uneven_networks_while_faulty_members_only_complain() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the timeout grows slowly in some orders of leaders")]
 fn sign_on_a_slow_network_in_another_order_of_leaders() {
-    let result = sign_with_delays(Setup::new(16), DELAY_MODELS[0].1, 1_100);
-    assert!(
-        result.is_ok(),
-        "known issue: the timeout grows slowly in some orders of leaders: {result:?}"
-    );
+    sign_with_delays(Setup::new(16), DELAY_MODELS[0].1, 1_100).unwrap();
 }

@@ -61,7 +61,7 @@ fn close_period_on_time_after_six_faulty_leaders_whatever_the_packet_loss() {
     for seed in 0..CASE_COUNT {
         let rng = &mut ChaCha12Rng::seed_from_u64(seed);
         let honest = draw_measurements(rng, (120, 60));
-        let lag_ms = compute_worst_lag_ms(rng, &honest, (seed % 3, 5 - seed % 3));
+        let lag_ms = compute_worst_lag_ms(rng, &honest, (seed % 5, 5 - seed % 5));
         assert!(
             lag_ms.is_some_and(|lag_ms| lag_ms <= MAX_CHECKPOINT_LAG_MS),
             "seed {seed}: {lag_ms:?}"
@@ -86,7 +86,7 @@ fn close_period_on_time_after_one_faulty_successor_on_any_network() {
 fn give_every_successor_a_whole_term_and_replace_none_too_late() {
     for seed in 0..CASE_COUNT {
         let rng = &mut ChaCha12Rng::seed_from_u64(seed);
-        let budget = build_budget(seed % 3, &draw_measurements(rng, (400, 300)).1);
+        let budget = build_budget(seed % 5, &draw_measurements(rng, (400, 300)).1);
         let (start_lag_ms, term_ms) = (rng.random_range(0..3_000), budget.compute_term_ms());
         if let Some(lag_ms) = budget.find_closing_lag_ms(start_lag_ms, rng.random_range(0..10)) {
             let bounds_ms = start_lag_ms as u64 + term_ms..=MAX_CHECKPOINT_LAG_MS - term_ms;

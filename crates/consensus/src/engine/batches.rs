@@ -91,10 +91,12 @@ impl Consensus {
     }
 
     /// Returns how long the batches of a new proposal wait for the window. An operator whose execution
-    /// is behind verifies only for a round that needs its vote. That round is slow, so the leader then
-    /// waits for reports.
+    /// is behind verifies only for a round that needs its vote: one that is slow, or follows a
+    /// certificate with that vote.
     pub(super) fn get_verification_delay_ms(&self) -> u64 {
-        u64::from(self.is_execution_behind()) * self.context.timing.slow_round_ms
+        let signers = self.chain.highest.votes.signers;
+        let was_needed = (self.context.own_member).is_some_and(|own| signers >> own & 1 == 1);
+        u64::from(self.is_execution_behind() && !was_needed) * self.context.timing.slow_round_ms
     }
 
     pub(super) fn start_verification(&mut self, now: Now) {

@@ -73,6 +73,16 @@ impl Consensus {
             > self.context.timing.max_execution_delay_ms
     }
 
+    /// Returns whether verification yields its CPU time: to execution, or to the votes that close a
+    /// late period in a saturated registry.
+    pub(super) fn should_close_window(&self, now: Now) -> bool {
+        self.is_execution_behind()
+            || (self.capacity.is_limited(&self.context)
+                && self
+                    .monitor
+                    .is_closing_overdue(self.get_closing_lag_ms(now)))
+    }
+
     pub(super) fn update_lagging(&mut self, now_ms: u64) {
         let (timing, limits) = (&self.context.timing, &self.context.limits);
         let max_height = Height(self.executed_height.0 + limits.max_backlog_blocks);

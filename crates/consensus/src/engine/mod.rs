@@ -426,7 +426,7 @@ impl Consensus {
     pub fn poll_actions(&mut self, now: Now) -> Vec<Action> {
         let now_ms = now.monotonic_ms;
         self.last_poll = now;
-        self.lanes.is_window_closed = self.is_execution_behind();
+        self.lanes.is_window_closed = self.should_close_window(now);
         if self.is_ordering() {
             let own = self.context.own_member.filter(|_| self.probe.is_none());
             if let Some(own) = self.context.own_member {

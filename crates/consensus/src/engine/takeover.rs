@@ -42,7 +42,7 @@ impl Consensus {
         now.unix_ms.saturating_sub(period.get_end_ms())
     }
 
-    /// Returns whether blocks are empty, so that no vote waits for a batch.
+    /// Returns whether no vote should wait for a batch.
     pub(super) fn is_closing_urgent(&self, now: Now) -> bool {
         let lag_ms = self.get_closing_lag_ms(now);
         let parent = self.chain.get_block(&self.chain.highest.data.block_hash);

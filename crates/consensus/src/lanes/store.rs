@@ -210,7 +210,7 @@ pub(crate) struct Lanes {
     pub load_percent: usize,
     /// The age of the oldest uncommitted batch that `f + 1` lanes reach, as of the last scan.
     pub honest_age_ms: u64,
-    /// Set while execution is behind.
+    /// See `Consensus::should_close_window`.
     pub is_window_closed: bool,
     /// The weight of all batches that have become ready, or have committed before that.
     pub processed_bytes: u64,

@@ -104,6 +104,7 @@ fn order_quiet_lane_beside_flood_within_rate() {
         harness.deliver_message(lane, Body::Batch(build_batch(lane, sequence, &large)));
     }
     harness.deliver_message(2, Body::Batch(build_batch(2, 1, &build_request(1, 0))));
+    harness.deliver_reports(&[1, 2], [40, 40, 1, 40]);
     open_view(&mut harness);
     let block = take_proposal(&mut harness).unwrap();
     // Six round intervals at 100,000 requests/s allow 8,340,000 bytes, and the last batch may end beyond.
@@ -120,6 +121,7 @@ fn order_batches_within_equal_share_before_large_ones() {
     for (lane, sequence) in (1..=2).flat_map(|lane| (1..=60).map(move |index| (lane, index))) {
         harness.deliver_message(lane, Body::Batch(build_batch(lane, sequence, &large)));
     }
+    harness.deliver_reports(&[1, 2], [0, 60, 60, 0]);
     let block = finish_round(&mut harness, &opening);
     for sequence in 1..=3 {
         harness.deliver_message(
@@ -241,6 +243,7 @@ fn charge_excess_of_last_batch_to_next_block() {
         {
             harness.deliver_message(lane, Body::Batch(build_batch(lane, sequence, &large)));
         }
+        harness.deliver_reports(&[1, 2], [0, 50, 50, 50]);
         harness.advance_time(flood_age_ms);
         deliver_new_views(&mut harness, 1..3);
         let mut block = take_proposal(&mut harness).unwrap();
@@ -458,4 +461,41 @@ fn wait_longer_for_reports_of_the_last_quorum_after_a_long_round() {
             "{delay_ms} ms after a round of {round_ms} ms"
         );
     }
+}
+
+/// Returns the batches of eight blocks from a backlog that no voter reports. The last vote of the fourth
+/// takes `round_ms`, and reports a wait of `wait_ms`.
+fn count_unreported_batches(round_ms: u64, wait_ms: u64) -> [usize; 8] {
+    let mut harness = Harness::start_fresh(0);
+    harness.advance_time(2_000);
+    let large = build_request(0, 100_000);
+    for (lane, sequence) in (1..=60).flat_map(|sequence| [1, 2, 3].map(|lane| (lane, sequence))) {
+        harness.deliver_message(lane, Body::Batch(build_batch(lane, sequence, &large)));
+    }
+    harness.advance_time(500);
+    deliver_new_views(&mut harness, 1..3);
+    let mut block = take_proposal(&mut harness).unwrap();
+    std::array::from_fn(|index| {
+        let batch_count = block.batches.len();
+        harness.advance_time(if index == 3 { round_ms } else { 100 });
+        if index == 3 {
+            deliver_batch_wait(&mut harness, &block, wait_ms);
+        }
+        take_proposal(&mut harness);
+        block = finish_round(&mut harness, &block);
+        batch_count
+    })
+}
+
+#[test]
+fn order_a_backlog_that_voters_lack_in_growing_blocks() {
+    let counts = count_unreported_batches(100, 0);
+    assert_eq!(counts[..4], [7, 9, 11, 14]);
+    assert_eq!(count_unreported_batches(100, 60_000), counts);
+}
+
+#[test]
+fn halve_unreported_batches_after_a_vote_has_waited_for_them() {
+    // The empty blocks are those of the hold time.
+    assert_eq!(count_unreported_batches(800, 800)[3..], [14, 0, 0, 0, 7]);
 }

@@ -209,3 +209,16 @@ fn commit_again_after_crash_within_commit_of_several_blocks() {
     let certificates = Vec::from_iter(harness.commits.iter().map(|commit| commit.certificate));
     assert_eq!(certificates, [None, Some(certificate)]);
 }
+
+/// A newcomer without a log needs these replies before it reports ready.
+#[test]
+fn answer_probe_of_newcomer() {
+    let mut harness = Harness::start_fresh(3);
+    let block = harness.extend_chain(None, 3, 100);
+    harness.deliver_message(9, Body::ProbeRequest { nonce: 7 });
+    let replies = harness.take_sent(|body| match body {
+        Body::ProbeReply(reply) => Some((reply.nonce, reply.highest, reply.last_vote)),
+        _ => None,
+    });
+    assert_eq!(replies, [(7, block.parent, None)]);
+}

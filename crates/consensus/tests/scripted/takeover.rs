@@ -190,8 +190,9 @@ fn commit_with_votes_that_arrive_after_end_of_view() {
 }
 
 #[test]
-fn order_no_batches_while_period_is_late() {
-    for (lag_ms, expected_batch_count) in [(100, 1), (300, 0)] {
+fn order_only_reported_batches_while_period_is_late() {
+    // The voters report the batch of lane 1.
+    for (lag_ms, lane, expected_batch_count) in [(100, 2, 1), (300, 2, 0), (300, 1, 1)] {
         let mut harness = Harness::start_fresh(0);
         open_view(&mut harness);
         let mut block = take_proposal(&mut harness).unwrap();
@@ -200,7 +201,10 @@ fn order_no_batches_while_period_is_late() {
         }
         advance_to(&mut harness, PERIOD_MS + lag_ms);
         take_proposal(&mut harness);
-        harness.deliver_message(1, Body::Batch(build_batch(1, 1, &build_request(0, 0))));
+        harness.deliver_message(
+            lane,
+            Body::Batch(build_batch(lane, 1, &build_request(0, 0))),
+        );
         assert_eq!(
             finish_round(&mut harness, &block).batches.len(),
             expected_batch_count

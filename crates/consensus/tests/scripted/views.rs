@@ -194,6 +194,11 @@ fn let_only_large_batch_wait_for_large_batch_of_other_lane() {
 /// Returns operator 3 after `count` leaders have timed out.
 fn start_after_timeouts(count: u64) -> Harness {
     let mut harness = Harness::start_fresh(3);
+    time_out_views(&mut harness, count);
+    harness
+}
+
+fn time_out_views(harness: &mut Harness, count: u64) {
     for view in 1..=count {
         while !harness.has_complained() {
             assert!(
@@ -208,7 +213,6 @@ fn start_after_timeouts(count: u64) -> Harness {
             Body::ViewCertificate(build_opening(view).view_certificate),
         );
     }
-    harness
 }
 
 #[test]
@@ -467,4 +471,31 @@ fn wait_for_a_round_of_writes_that_stay_slow() {
     assert!(!harness.has_complained());
     run_for(&mut harness, 12_000);
     assert!(harness.has_complained());
+}
+
+/// Views without a commit count too, so the honest leader that ends a row of timeouts is not the next.
+#[test]
+fn give_slack_for_each_view_that_has_timed_out() {
+    for (timeout_count, pause_ms, expected_complaint) in
+        [(1, 1_200, true), (4, 1_200, false), (6, 2_100, true)]
+    {
+        let mut harness = Harness::start_fresh(3);
+        let mut parent = Some(harness.extend_chain(None, 3, 10));
+        time_out_views(&mut harness, timeout_count);
+        harness.has_complained();
+        for index in 1..=3 {
+            let block = harness.build_block(parent.as_ref(), timeout_count, index);
+            harness.deliver_block(&block, (index == 1).then(|| build_opening(timeout_count)));
+            parent = Some(block);
+        }
+        for _ in 0..pause_ms / 100 {
+            harness.deliver_reports(&[0, 1, 2], [0; 4]);
+            harness.advance_time(100);
+        }
+        assert_eq!(
+            harness.has_complained(),
+            expected_complaint,
+            "{timeout_count} timeouts"
+        );
+    }
 }
