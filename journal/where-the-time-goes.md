@@ -176,3 +176,8 @@ Does scenario 41015 fail without the removed limit, and which other causes do th
 
 All four scenarios failed, and the slowest needed machine was saturated. What does its CPU time go to, what writes the hundreds of megabytes that stall its disk, and do unpaced rounds and
 proofs under the last signed block gain on real machines what they do in the simulator?
+
+## The sixth question
+
+Do smaller batches, fewer TCP acknowledgments, slack in the deadlines and the clients' new retries bring 41015, 463756 and a new scenario (622436) within 3 s? Do mirrors on their own machines serve
+125,000 proofs a second without delaying the writes, and do unpaced rounds hold 75,000 transfers a second?
