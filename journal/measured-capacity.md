@@ -72,3 +72,12 @@ seeds passed. With the lane's minimum reserved, it does in none of 16. The contr
 - With a tenth of a core, lags reach 3.6 s.
 - Twice the idle part of the window and a whole unreported quota lowered the scenarios' refusals from 10 to 6%. It also doubles what floods have in flight.
 - Scenario 1, with wiped and corrupt disks, still builds a backlog of over 10 s in the simulator. The cause is not established.
+
+## Why writes ended unknown at 150,000 a second
+
+On 100 machines the median acknowledgment was 7.5 s, and 77,274 writes were unknown after 20 s. We first took that for a queue in the operators. Their traces show a median of 1.2 s from admission to
+signature and 92,000 to 99,000 batched requests a second; each driver had about 5,000 refused calls, of 60 to 70 ms each. The queue was in the client, which repeats a refused write until its timeout.
+It then reports an unknown outcome, because a refusal is unproved and a faulty operator may have ordered the request all the same. Nothing was changed.
+
+With unpaced rounds, the simulator's 16 operators committed 72,000, 65,900 and 82,700 of 170,000 a second offered, against 69,500, 65,500 and 78,600 of 75,000 (seeds 11 to 13, from 8 to 16 s).
+With a third frozen on the lossy network they committed 67,000, 54,200 and 67,600 of 110,000, and carried 50,000 at a p99 of 2.2 to 3.3 s. One run at each of the first two rates replaced an honest leader.
