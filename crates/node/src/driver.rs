@@ -144,7 +144,7 @@ impl<C: Core> Driver<C> {
     }
 
     fn unpack_input(&mut self, from: OperatorId, message: WireMessage) -> Option<Input> {
-        let message = message.unpack_message(&self.handle.frontend);
+        let message = message.unpack_message(&self.handle.frontend, from);
         if matches!(message, Err(UnpackingError::Mismatch)) {
             self.unpacking_failures.inc();
             self.transport.pause_lane(from, UNPACKING_PAUSE);

@@ -7,8 +7,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_ledger::{KEY_HISTORY_BLOCKS, SigningKeys};
 use vidalia_types::{
-    Batch, BatchHeader, Height, PublicKey, RawRequest, Signature, Signer, hash_parts,
-    limits::MAX_BATCH_BYTES, split_payload,
+    Batch, BatchHeader, Committee, Height, OperatorId, PublicKey, RawRequest, Signature, Signer,
+    hash_parts, limits::MAX_BATCH_BYTES, split_payload,
 };
 
 /// Keys are those of this many blocks before the owner's last one. Receivers that are somewhat behind
@@ -33,6 +33,8 @@ pub struct PackedBatch {
 pub enum UnpackingError {
     /// The ledger has not reached the height of the keys.
     Behind,
+    /// The sender does not own a lane with this header in the current epoch.
+    Foreign,
     /// The entries are malformed, or do not give the payload that the header names.
     Mismatch,
 }
@@ -99,6 +101,18 @@ impl PackedBatch {
         })
     }
 
+    /// Consensus pauses only members that send too many batches of its epoch. It ignores others, which
+    /// must therefore cost no unpacking.
+    pub fn check_sender(
+        &self,
+        sender: OperatorId,
+        committee: &Committee,
+    ) -> Result<(), UnpackingError> {
+        let is_owner = (self.header.epoch, self.header.lane) == (committee.epoch, sender)
+            && committee.find_index(sender).is_some();
+        is_owner.then_some(()).ok_or(UnpackingError::Foreign)
+    }
+
     pub fn unpack_batch(&self, keys: &SigningKeys) -> Result<Batch, UnpackingError> {
         if keys.get_height() < self.key_height {
             return Err(UnpackingError::Behind);
@@ -148,8 +162,8 @@ impl PackedBatch {
 mod tests {
     use rand::{RngExt, SeedableRng, rngs::StdRng};
     use vidalia_types::{
-        AccountId, Epoch, Operation, OperatorId, ReceiptId, RequestBody, VersionedReceipt,
-        append_request, encode,
+        AccountId, Epoch, Operation, ReceiptId, RequestBody, VersionedReceipt, append_request,
+        encode,
     };
 
     use super::*;
@@ -245,6 +259,26 @@ mod tests {
                     .ok()
                     .is_none_or(|other| other == batch)
             );
+        }
+    }
+
+    #[test]
+    fn accept_only_the_own_lane_of_a_member_in_the_current_epoch() {
+        let batch = draw_mixed_batch(&mut StdRng::seed_from_u64(4));
+        let packed = PackedBatch::pack_batch(&batch, &build_keys()).unwrap();
+        let members = vidalia_governance::testing::derive_genesis(4).operators;
+        for (sender, epoch, first_member, expected) in [
+            (0, 0, 0, true),
+            (1, 0, 0, false),
+            (0, 1, 0, false),
+            (0, 0, 1, false),
+        ] {
+            let committee = Committee {
+                epoch: Epoch(epoch),
+                members: members[first_member..].to_vec(),
+            };
+            let actual = packed.check_sender(OperatorId(sender), &committee);
+            assert_eq!(actual.is_ok(), expected);
         }
     }
 

@@ -5,7 +5,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize, de::EnumExt};
 use vidalia_consensus::Body;
 use vidalia_replica::{Frontend, Message};
-use vidalia_types::{Channel, Recipient};
+use vidalia_types::{Channel, OperatorId, Recipient};
 
 use crate::{
     packed_batch::{PackedBatch, UnpackingError},
@@ -38,11 +38,17 @@ impl WireMessage {
         Self::Plain(message)
     }
 
-    /// Restores a packed batch with the keys in the ledger of `frontend`.
-    pub fn unpack_message(self, frontend: &Frontend) -> Result<Message, UnpackingError> {
+    /// Restores a packed batch of `sender` with the keys in the ledger of `frontend`.
+    pub fn unpack_message(
+        self,
+        frontend: &Frontend,
+        sender: OperatorId,
+    ) -> Result<Message, UnpackingError> {
         match self {
             Self::Plain(message) => Ok(message),
             Self::PackedBatch(packed) => {
+                let governance = frontend.get_governance().ok_or(UnpackingError::Behind)?;
+                packed.check_sender(sender, governance.get_committee())?;
                 let ledger = frontend.get_ledger().ok_or(UnpackingError::Behind)?;
                 let batch = ledger.read_signing_keys(|keys| packed.unpack_batch(keys))?;
                 Ok(Message::Consensus(vidalia_consensus::Message {
