@@ -11,4 +11,4 @@
 first request named the version that was read, its conflict is reported as the rejection.
 
 **Test.** `keep_pledge_that_is_newer_than_a_delayed_release` checks the rejection, and
-`test_release_pledge_that_is_younger_than_every_delay` accepts no other message.
+`test_keep_pledge_that_is_younger_than_every_delay` accepts no other message.

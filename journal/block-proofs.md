@@ -35,10 +35,18 @@ were proved after the signature, which tends to arrive while the next block hold
 
 The core signs the root just before its lane cuts a batch. A timer in the HTTP layer would add half its interval to each read.
 
-**Not built: proofs under the last signed block.** A read that arrives after the next block has executed waits for that block's
-signature. In the simulator (25 operators, one seed), a block proof from a second operator follows the acknowledgment
-by 67 ms at the median when healthy, 82 ms on the standard hardware and 169 ms there with a third frozen. A round trip takes 20 to 80 ms of that. The rest needs
-the overwritten nodes of each block, in the path that makes 911,000 updates a second.
+**Proofs under the last signed block.** A read that arrived after the next block had executed waited for that block's signature, and on 100
+machines that was the usual case.
+
+| Option | Result |
+|---|---|
+| Send the read by request id, before the acknowledgment | Not built. It hides the whole round trip, but a bank that is told a height could not use it. |
+| Pin every receipt that a block changes | Not built. 1.2 to 1.5 us for each write at every operator, and it fails for a read that adds an unchanged receipt. |
+| Recompute the old nodes from the old records | Not built. A path's upper siblings cover most changes, so that repeats the hashing of the block. |
+| Copy the nodes that a commit overwrites, for four commits | Chosen. It runs only for 100 blocks after a read by height, so an operator without readers pays nothing. |
+
+An earlier block is used only if it is at most 1.5 s old, because an older one would soon fail the client's rule, and cost it a nonce.
+[slow-operators.md](slow-operators.md) has the figures, together with the client's choice of an operator.
 
 ## Mirrors
 
@@ -67,6 +75,25 @@ and the machine held only 72,500 a second at load 65. The delay of writes follow
 
 At its share, an operator thus spends 4% of a core, so the terms were left alone.
 
+### A link that is too slow
+
+On 100 machines, 111,360 of 2.5 million proofs failed with "the answer has no proof", all at two of six mirrors. With 80 million receipts a proof
+has about 1.25 KB by calculation, so each mirror received 210 Mbit/s through a tunnel, beside a driver. We first blamed hedges. A proxy that limits a local mirror's
+incoming link showed the same error, with few hedges: nothing limited the open reads, so all shared the link, and most timed out after using it.
+
+Ten operators, 4 million receipts, 21,000 proofs a second for 15 s, which need 160 Mbit/s; one run each at a load average of 52 to 68:
+
+| Link, Mbit/s | Mirror | Verified a second | Failed | Refused | p99, s |
+|---|---|---|---|---|---|
+| 150 | no window | 19,036 | 0 | 0 | 2.4 |
+| 120 | no window | 7,451; 7,298 | 54% | 0 | 5.0 |
+| 120 | window by throughput | 15,245 | 0 | 18% | 3.5 |
+| 120, and 200,000 offered | the same | 14,445 | 0.3% | 91% | 5.0 |
+| Unlimited, and 60,000 offered | the same | 58,584 | 0 | 0 | 0.82 |
+
+Beside the tenfold load, the acknowledgment's p99 was 388 ms, against 378 ms. In the last row it was 541 ms, on a busier machine and with 6,000 proofs a second at each operator.
+That the two real mirrors lacked bandwidth is an inference: their machines were not sampled.
+
 ## A new client
 
 With block proofs, a cold job over HTTPS still took 1.8 s at p99 with a third of the operators frozen, and 36 connections. Before its first
@@ -89,9 +116,10 @@ can safely sign that version again. Other requests keep the measurement.
 The remaining 500 ms are the 3.4% of jobs whose first three operators are all frozen. The second row also prefers near operators, which
 changes nothing there, because every relay has the same delay. That preference has only a test in simulated time.
 
-## Left: the committee proof
+## The committee proof
 
-A first live *checkpoint* proof, listing or release still downloads 330 KB at 100 members. Block proofs need none of it. The leaf is hex and repeats the members
-over more than gzip's window, so compression would only halve it. A last governance leaf with only keys and URLs would have about 7 KB, but a dealer chooses the bytes of
-other leaves, and could imitate it. A leaf at index 1 that starts with the hash of leaf 0 cannot be imitated, because leaf 0 has the hashes of all others.
-It changes every state root of its protocol version, and a client must ask for it in a way that older operators ignore.
+A first live *checkpoint* proof, listing or release downloaded 330 KB at 100 members. The leaf is hex and repeats the members
+over more than gzip's window, so compression would only halve it. Version 4 adds a leaf with only keys and URLs, of about 14 KB in JSON.
+
+As the last governance leaf it could be imitated in older versions, where a dealer chooses the bytes of other leaves. It is therefore leaf 1, and starts with the hash of leaf 0,
+which has the hashes of all dealings. That hash is also the first one of its path, so the response needs no new field.

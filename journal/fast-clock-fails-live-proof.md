@@ -6,7 +6,9 @@
 
 **Cause.** The client requires a checkpoint of its own clock's period, and no statement of operators lowers that bound.
 
-**Open.** No fix was built. The operators' time is unsigned, so using it would let a [forged list](forged-operator-list.md)
-pass an old proof to a device with a correct clock.
+**Fix.** A client whose clock is over 2 s ahead of the time floor reads a block with its own nonce, and requires that block's period. The block follows
+every acknowledged one, so no statement of the time is trusted. Lowering the bound to the operators' time would have let them pass an old proof to a device with a correct clock.
 
-**Test.** `prove_with_clock_that_is_fast_by_more_than_the_timeout` is expected to fail.
+**Left.** A read of the latest checkpoint still fails with the error that names the offset.
+
+**Tests.** `prove_with_clock_that_is_fast_by_more_than_the_timeout` and `test_prove_live_checkpoint_with_a_fast_clock`.

@@ -15,3 +15,5 @@ and its twin in packages/javascript/test/outcomes.test.ts. Only the latter was r
 
 **Open.** A model that tested the fix found that each 400 requests still take their own timeout. No fix was built: one deadline for all would
 leave a long list unknown although the operators answer. `test_look_up_expired_requests_of_all_pages_within_one_timeout` is expected to fail.
+
+**Later fix.** Once no lookup of a chunk has had an answer, the call looks up no further chunk, and that test passes.

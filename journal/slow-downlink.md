@@ -17,5 +17,5 @@ the error names the link: `end_slow_download_at_a_stated_timeout`.
 The Rust library has no extension by default either: `end_read_at_its_timeout_while_a_response_arrives`. A program whose pages need
 over 20 s must now raise its timeout, as with the packages.
 
-A command without the option still exceeds 20 s: `end_slow_download_at_the_default_timeout` is expected to fail.
-Removing its extension would fail every page that needs longer, which is worse.
+Removing the commands' extension would fail every page that needs longer. It now applies only while a response of known length arrives at a rate that
+completes it in time, so a hopeless download ends at 20 s: `end_slow_download_at_the_default_timeout`.

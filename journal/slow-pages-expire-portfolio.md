@@ -12,3 +12,6 @@ But a slow link alternated between one page and two, whose hedges used its bandw
 Widening by the time from the response head to the end of a page was not tried.
 
 **Test.** `fetch_pages_concurrently_if_only_their_latency_is_high` in crates/client/src/download_window.rs is expected to fail.
+
+**Later fix.** The window counts only the time in which bodies arrive, in all three clients, and that test passes. Probing with a second page was rejected: on a slow
+link, two pages and a hedge can exceed the timeout. The packages' tests of a slow link delayed only the head; they now also delay the body.

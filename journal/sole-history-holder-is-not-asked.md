@@ -14,3 +14,6 @@ so with one silent operator, every read of pruned history would take its whole t
 without a title.
 
 **Test.** `ask_sole_holder_of_history_after_a_quorum_lacks_it` and its twins in the packages.
+
+**Later.** The wait is 4 s, for which a busy operator queues a read, and `wait_for_slow_sole_holder_of_history` passes. This only moves the threshold: a slower holder is as
+silent as a crashed member, which delays each such refusal by that wait. The guarantees list the rest.

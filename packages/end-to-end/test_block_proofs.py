@@ -92,6 +92,23 @@ def test_read_block_proofs_in_every_way_in_javascript(
 
 
 @pytest.mark.parametrize(("receipt", "clock_error_ms"), [(813, -YEAR_MS), (814, 0), (815, YEAR_MS)])
+def test_prove_live_checkpoint_with_a_fast_clock(
+    devnet: Devnet, applications: dict[str, Application]
+) -> None:
+    registry, key = devnet.read_registry(), read_holder_key(devnet, 817)
+    with Client(registry) as client:
+        client.pledge_receipt(key, 817, BANK)
+    with Client(registry, get_time_ms=lambda: get_unix_ms() + YEAR_MS) as client:
+        assert client.fetch_proof(817, pledgee=BANK).receipt.version == 1
+    source = f"""
+        import {{ Client }} from "vidalia-client";
+        const getTimeMs = () => Date.now() + {YEAR_MS};
+        const client = new Client({devnet.registry_file.read_text()}, {{ getTimeMs }});
+        console.log((await client.fetchProof({{ receipt: 817, pledgee: {BANK} }})).receipt.version);
+    """
+    assert applications["javascript"].run_source(source).strip() == "1"
+
+
 def test_see_release_although_all_but_one_operator_replay_the_pledge(
     devnet: Devnet, receipt: int, clock_error_ms: int
 ) -> None:

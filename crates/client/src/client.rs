@@ -49,7 +49,8 @@ pub struct ClientOptions {
     pub submit_timeout: Duration,
     /// Longest duration of a read, from the end of the period that it waits for.
     pub read_timeout: Duration,
-    /// Longest time by which a call outlasts its timeout while a large response is arriving.
+    /// Longest time by which a call outlasts its timeout, while a large response of known length arrives
+    /// at a rate that completes it within that time.
     pub max_timeout_extension: Duration,
     /// Returns the device's Unix time in milliseconds.
     pub get_time_ms: fn() -> u64,

@@ -17,7 +17,7 @@ use crate::{
     transport::{Call, Reply},
 };
 
-const COMMITTEE_PATH: &str = "/v1/committee/proof";
+const COMMITTEE_PATH: &str = "/v1/committee/proof?compact=true";
 /// Time after which the committee is read again.
 const COMMITTEE_LIFETIME: Duration = Duration::from_secs(60);
 /// A signed read that is open for this long looks for a later committee, and again at this interval.

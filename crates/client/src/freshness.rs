@@ -12,7 +12,7 @@ use vidalia_types::{
 use vidalia_verify::MAX_CLOCK_SKEW_MS;
 
 use crate::{
-    Client, ClientOptions, ClockOffset, ReadError,
+    BlockQuery, Client, ClientOptions, ClockOffset, ReadError,
     clock::{MEASUREMENT_TIMEOUT, OperatorTime, find_agreed_offset},
     failover::{Traffic, driver::Verdict},
     operator_time::{TimeFloor, TimeSamples},
@@ -26,6 +26,8 @@ const MAX_LATEST_AGE_PERIODS: u64 = 3;
 const MAX_LIVE_READ_DURATION: Duration = Duration::from_millis(PERIOD_MS + MAX_CHECKPOINT_LAG_MS);
 /// One faulty operator can advance the time floor of a correct clock by this much.
 const MAX_UNCONFIRMED_LEAD_MS: u64 = 200;
+/// A live read waits for the period of a clock that is at most this fast, and otherwise uses a nonce.
+const MAX_AWAITED_LEAD_MS: u64 = 2_000;
 /// A known period that ends this long after the operators' time precedes a reset of that time.
 const MAX_KNOWN_PERIOD_LEAD_MS: u64 = 30_000;
 /// Longest wait of a first write for the checkpoint that confirms its clock.
@@ -289,6 +291,12 @@ impl Client {
         if is_live {
             self.forget_future_period().await;
         }
+        let proved_period = match target {
+            ProofTarget::Current => self.prove_period_of_fast_clock().await,
+            _ => None,
+        };
+        let target = proved_period.map_or(target, ProofTarget::NotBefore);
+        let is_live = is_live && proved_period.is_none();
         let selector = self.resolve_target(target, started_at);
         // The floor can be too low by its delay, and can expire during the read.
         let max_time_ms =
@@ -326,6 +334,21 @@ impl Client {
         }
         self.shared.signed_period.fetch_max(period.0, Relaxed);
         Ok(value)
+    }
+
+    /// Returns the period of a block that depends on a new nonce, if the device's clock seems fast.
+    /// That block follows every acknowledged one, so no operator's statement of the time is trusted.
+    async fn prove_period_of_fast_clock(&self) -> Option<Period> {
+        let (cache, device_ms) = (&self.shared.time_floor, self.get_device_ms());
+        let floor_ms = cache
+            .get_floor_ms(device_ms)?
+            .saturating_add(cache.get_delay_ms());
+        if device_ms.saturating_sub(floor_ms) <= MAX_AWAITED_LEAD_MS {
+            return None;
+        }
+        let client = self.with_read_timeout(MEASUREMENT_TIMEOUT.min(self.options.read_timeout));
+        let verified = client.prove_block(&[], BlockQuery::Live).await.ok()?;
+        Some(Period::from_timestamp(verified.proof.state.timestamp_ms))
     }
 
     async fn forget_future_period(&self) {

@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 
 use tokio::time::Instant;
 use vidalia_types::{
-    Committee, Hash, Period, PublicKey, encode, get_quorum, hash_parts,
+    Hash, Period, PublicKey, encode, get_quorum, hash_parts,
     signed_answer::{ANSWER_NAMESPACE, build_answer_message},
-    signed_history::CommitteeProof,
+    signed_history::{CommitteeProof, MemberContact},
 };
 use vidalia_verify::{GroupKey, verify_committee_proof};
 
@@ -21,19 +21,15 @@ pub(crate) struct ProvedCommittee {
     pub proof: CommitteeProof,
     /// The hash of the members, which a later proof of the same ones shares.
     pub id: Hash,
-    committee: Committee,
+    members: Vec<MemberContact>,
 }
 
 impl ProvedCommittee {
     pub fn verify_body(group_key: &GroupKey, body: &[u8]) -> Result<Self, Verdict> {
         let proof = parse_json(body).map_err(Verdict::Invalid)?;
-        let committee = verify_committee_proof(group_key, &proof)?;
-        let id = hash_parts(&[&encode(&committee.members)]);
-        Ok(Self {
-            proof,
-            id,
-            committee,
-        })
+        let members = verify_committee_proof(group_key, &proof)?;
+        let id = hash_parts(&[&encode(&members)]);
+        Ok(Self { proof, id, members })
     }
 
     pub fn get_period(&self) -> Period {
@@ -41,11 +37,11 @@ impl ProvedCommittee {
     }
 
     pub fn get_member_count(&self) -> usize {
-        self.committee.members.len()
+        self.members.len()
     }
 
     pub fn list_identity_keys(&self) -> Vec<PublicKey> {
-        Vec::from_iter((self.committee.members.iter()).map(|member| member.identity_key))
+        Vec::from_iter((self.members.iter()).map(|member| member.identity_key))
     }
 
     /// Returns the index of the member that has signed `statement`.
@@ -53,7 +49,7 @@ impl ProvedCommittee {
         let build_error = |text: &str| Verdict::Invalid(text.to_owned());
         let statement = statement.ok_or_else(|| build_error("the answer has no signature"))?;
         let (key, signature) = (statement.signer.identity_key, statement.signer.signature);
-        let index = (self.committee.members.iter())
+        let index = (self.members.iter())
             .position(|member| member.identity_key == key)
             .ok_or_else(|| build_error("the answer's identity key belongs to no member"))?;
         let message = build_answer_message(
@@ -72,8 +68,7 @@ impl ProvedCommittee {
         if listed.transport.get_operator_count() >= get_quorum(self.get_member_count()) {
             return None;
         }
-        let urls =
-            (self.committee.members.iter()).map(|member| member.api_url.trim_end_matches('/'));
+        let urls = (self.members.iter()).map(|member| member.api_url.trim_end_matches('/'));
         Some(listed.create_sibling(Transport::new(BTreeSet::from_iter(urls), &[]).ok()?))
     }
 }

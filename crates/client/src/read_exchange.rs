@@ -20,8 +20,9 @@ use crate::{
     transport::{Call, Reply},
 };
 
-/// Wait for the other operators after a quorum lacks history that one of them could prove.
-const HOLDER_WAIT: Duration = Duration::from_secs(1);
+/// Wait for the other operators after a quorum lacks history that one of them could prove. A
+/// busy operator queues a read for this long.
+const HOLDER_WAIT: Duration = Duration::from_secs(4);
 
 /// Longest wait for the end of a requested period.
 const MAX_PERIOD_WAIT: Duration = Duration::from_secs(10);

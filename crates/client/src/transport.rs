@@ -109,7 +109,12 @@ pub(crate) struct Statement {
 pub(crate) enum Progress {
     Head,
     /// A chunk after the first `LARGE_RESPONSE_BYTES` of the body.
-    LargeBody,
+    LargeBody {
+        /// The time since the head or the previous such chunk.
+        duration: Duration,
+        /// The rest of a body of known length takes this long at the rate so far.
+        remaining_duration: Option<Duration>,
+    },
 }
 
 /// An operator's answer, before verification.
@@ -240,13 +245,23 @@ impl Transport {
         let date_ms = (response.headers().get(header::DATE))
             .and_then(|value| httpdate::parse_http_date(value.to_str().ok()?).ok())
             .and_then(|date| Some(date.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64));
-        let mut body = Vec::new();
+        let (mut body, length) = (Vec::new(), response.content_length());
+        let [head_at, mut recorded_at] = [Instant::now(); 2];
         while let Some(chunk) = wait_for_data(self.read_timeout, response.chunk()).await? {
             if body.len() + chunk.len() > MAX_RESPONSE_BYTES {
                 return Err(format!("the response exceeds {MAX_RESPONSE_BYTES} bytes"));
             }
             if body.len() >= LARGE_RESPONSE_BYTES {
-                record_progress(Progress::LargeBody);
+                let (now, received_bytes) = (Instant::now(), (body.len() + chunk.len()) as u64);
+                let remaining_duration =
+                    (length.filter(|length| *length <= MAX_RESPONSE_BYTES as u64)).map(|length| {
+                        (now - head_at) * length.saturating_sub(received_bytes) as u32
+                            / received_bytes as u32
+                    });
+                record_progress(Progress::LargeBody {
+                    duration: now - std::mem::replace(&mut recorded_at, now),
+                    remaining_duration,
+                });
             }
             body.extend_from_slice(&chunk);
         }

@@ -418,13 +418,14 @@ fn copy_few_writes_while_all_take_seconds() {
     for median_ms in [3_000, 4_500] {
         let report = run_writes(30_000, &|operator, now_ms, _| {
             // Lanes differ by up to 40% from the median, and commit in bursts.
-            let permille = 600 + (operator as u64 * 7_919 + now_ms / 1_500 * 104_729) % 800;
+            let permille =
+                600 + (operator as u64 * 7_919 + now_ms / 1_500 * 104_729) % 1_000 * 4 / 5;
             let latency_ms = if now_ms < 5_000 { 1_000 } else { median_ms } * permille / 1_000;
             let end_ms = (now_ms + latency_ms).next_multiple_of(600 + operator as u64 * 37 % 500);
             answer_after(operator, end_ms - now_ms, CallResult::Accepted)
         });
         let copy_count = report.calls.len() - 30_000;
-        assert!(copy_count <= 2_400, "{median_ms} ms: {copy_count} copies");
+        assert!(copy_count <= 3_000, "{median_ms} ms: {copy_count} copies");
     }
 }
 

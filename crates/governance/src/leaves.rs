@@ -1,6 +1,6 @@
-//! The governance state as Merkle leaves: the state itself, then the byte strings that it refers
-//! to, in the order of their leaf hashes, and then any former members. A change therefore never
-//! rehashes a dealing, and the proof of the committee has no former member.
+//! The governance state as Merkle leaves: the state itself, from version 4 the members' contacts, then
+//! the byte strings that the state refers to, in the order of their leaf hashes, and then any former
+//! members. A change therefore never rehashes a dealing, and the proof of the committee has no former member.
 //!
 //! The first byte of the first leaf is the oldest protocol version that can decode it.
 
@@ -12,7 +12,7 @@ use std::{
 use borsh::BorshDeserialize;
 use vidalia_types::{
     DecodeError, Genesis, Hash, ProtocolVersion, Rules, UnsupportedVersion, decode, encode,
-    hash_leaf,
+    hash_leaf, signed_history::MemberContact,
 };
 
 use crate::{
@@ -55,7 +55,7 @@ impl Governance {
         (self.rules.version).max(self.scheduled_rules.version.min(ProtocolVersion::V2))
     }
 
-    /// Returns the first of `to_leaves`. Clients decode the committee in it.
+    /// Returns the first of `to_leaves`. It starts with the committee.
     pub fn encode_first_leaf(&self) -> Vec<u8> {
         let (format, state) = (self.get_leaf_format(), &self.state);
         if format == ProtocolVersion::V1 {
@@ -76,12 +76,32 @@ impl Governance {
         (!members.is_empty()).then(|| encode(members))
     }
 
+    /// Returns the second of `to_leaves` if that has the contacts.
+    fn encode_contacts_leaf(&self, first_hash: Hash) -> Option<Vec<u8>> {
+        (self.rules.has_version(ProtocolVersion::V4)).then(|| {
+            encode(&(
+                first_hash,
+                MemberContact::list_members(self.get_committee()),
+            ))
+        })
+    }
+
+    /// Returns the index and the bytes of the shortest leaf from which clients decode the members.
+    pub fn encode_members_leaf(&self) -> (usize, Vec<u8>) {
+        (self.encode_contacts_leaf(self.get_leaf_hashes()[0]))
+            .map_or_else(|| (0, self.encode_first_leaf()), |leaf| (1, leaf))
+    }
+
     /// Returns `hash_leaf` of each of `to_leaves`. The result is cached until the next change.
     pub fn get_leaf_hashes(&self) -> Vec<Hash> {
         let compute_hashes = || {
             let state_hash = hash_leaf(&self.encode_first_leaf());
             [state_hash]
                 .into_iter()
+                .chain(
+                    self.encode_contacts_leaf(state_hash)
+                        .map(|leaf| hash_leaf(&leaf)),
+                )
                 .chain(self.state.collect_references())
                 .chain(self.encode_former_members().map(|leaf| hash_leaf(&leaf)))
                 .collect()
@@ -95,8 +115,11 @@ impl Governance {
             .collect_references()
             .into_iter()
             .map(|hash| self.blobs[&hash].to_vec());
-        [self.encode_first_leaf()]
+        let first = self.encode_first_leaf();
+        let contacts = self.encode_contacts_leaf(hash_leaf(&first));
+        [first]
             .into_iter()
+            .chain(contacts)
             .chain(blobs)
             .chain(self.encode_former_members())
             .collect()
@@ -121,7 +144,10 @@ impl Governance {
                 decode(bytes)?
             };
         state.extension = extension;
-        let (references, mut leaves) = (state.collect_references(), &leaves[1..]);
+        let (first_leaves, mut leaves) = leaves
+            .split_at_checked(1 + usize::from(rules.has_version(ProtocolVersion::V4)))
+            .ok_or(LeavesError::References)?;
+        let references = state.collect_references();
         if leaves.len() > references.len()
             && format >= ProtocolVersion::V4
             && let Some(last) = leaves.split_off_last()
@@ -143,6 +169,10 @@ impl Governance {
             scheduled_rules,
             ..Self::from_parts(genesis, state, BTreeMap::from_iter(blobs))
         };
+        let contacts = governance.encode_contacts_leaf(hash_leaf(first_leaves[0].as_ref()));
+        if contacts.is_some_and(|expected| expected != first_leaves[1].as_ref()) {
+            return Err(LeavesError::References);
+        }
         (governance.get_leaf_format() == format)
             .then_some(governance)
             .ok_or(LeavesError::Format)

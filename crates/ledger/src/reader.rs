@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use vidalia_governance::Governance;
 use vidalia_merkle::{Page, Record, append_path};
 use vidalia_storage::TermsReader;
 use vidalia_types::{
@@ -119,17 +120,31 @@ impl LedgerReader {
 
     /// Proves the first governance leaf, which has the committee, against `checkpoint`.
     pub fn prove_committee(&self, checkpoint: &Checkpoint) -> LedgerResult<CommitteeProof> {
+        self.prove_governance_leaf(checkpoint, |governance| (0, governance.encode_first_leaf()))
+    }
+
+    /// Like `prove_committee`, with the shortest leaf that has the members.
+    pub fn prove_members(&self, checkpoint: &Checkpoint) -> LedgerResult<CommitteeProof> {
+        self.prove_governance_leaf(checkpoint, Governance::encode_members_leaf)
+    }
+
+    fn prove_governance_leaf(
+        &self,
+        checkpoint: &Checkpoint,
+        encode_leaf: fn(&Governance) -> (usize, Vec<u8>),
+    ) -> LedgerResult<CommitteeProof> {
         let view = self.find_view(checkpoint)?;
+        let (index, leaf) = encode_leaf(&view.governance.state);
         let (mut head_path, mut path) = (Vec::new(), Vec::new());
         append_path(
             view.system_leaves.clone(),
             GOVERNANCE_LEAF_INDEX as usize,
             &mut head_path,
         );
-        append_path(view.governance.state.get_leaf_hashes(), 0, &mut path);
+        append_path(view.governance.state.get_leaf_hashes(), index, &mut path);
         Ok(CommitteeProof {
             governance: build_leaf_proof(checkpoint, &view, view.governance.head, head_path),
-            leaf: ByteString(view.governance.state.encode_first_leaf()),
+            leaf: ByteString(leaf),
             path,
         })
     }

@@ -72,6 +72,7 @@ impl Frontend {
                 BlockSelector::Nonce(_) => Capability::AdmitClients,
                 BlockSelector::MinHeight(_) | BlockSelector::Results(_) => Capability::ReadState,
             })?;
+        self.check_lag()?;
         let ledger = self.get_ledger().ok_or(ReadError::NotReady)?;
         // Only a write or a nonce would end the wait for a block with results.
         if let BlockSelector::MinHeight(height) = selector

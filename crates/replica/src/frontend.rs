@@ -48,6 +48,8 @@ pub enum AcknowledgmentLookup {
 pub enum ReadError {
     #[error("the operator is not caught up")]
     NotReady,
+    #[error("the operator is behind the others")]
+    Lagging,
     #[error("this operator has no checkpoint for the period")]
     NotSigned,
     #[error("this operator has no such signed block with results; a nonce creates one")]
@@ -62,6 +64,7 @@ impl ReadError {
     pub fn get_code(&self) -> ErrorCode {
         match self {
             Self::NotReady | Self::Restricted(_) => ErrorCode::NotReady,
+            Self::Lagging => ErrorCode::Overloaded,
             Self::NotSigned | Self::NoSignedBlock => ErrorCode::NotSigned,
             Self::Ledger(LedgerError::ViewUnavailable(_)) => ErrorCode::PeriodExpired,
             Self::Ledger(
@@ -112,6 +115,7 @@ struct Published {
 pub struct Frontend {
     published: Arc<RwLock<Published>>,
     has_corruption: Arc<AtomicBool>,
+    is_lagging: Arc<AtomicBool>,
     clock_origin: Arc<RwLock<ClockOrigin>>,
     pub(crate) admission: Arc<Admission>,
     pub(crate) block_reads: Arc<BlockReads>,
@@ -124,6 +128,7 @@ impl Frontend {
         Self {
             published: Arc::default(),
             has_corruption: Arc::default(),
+            is_lagging: Arc::default(),
             clock_origin: Arc::default(),
             admission: Arc::new(Admission::new(registry_id, secret_seed)),
             block_reads: Arc::default(),
@@ -303,6 +308,19 @@ impl Frontend {
         state
     }
 
+    /// Refuses a proof that any operator can give, while this one is behind the others. A quorum may be
+    /// waiting for it, so it needs its cores to catch up.
+    pub fn check_lag(&self) -> Result<(), ReadError> {
+        match self.is_lagging.load(Relaxed) {
+            true => Err(ReadError::Lagging),
+            false => Ok(()),
+        }
+    }
+
+    pub(crate) fn publish_lag(&self, is_lagging: bool) {
+        self.is_lagging.store(is_lagging, Relaxed);
+    }
+
     /// Sets `Restriction::ReadsStalled` until the result is dropped.
     pub fn record_stalled_read(&self) -> Arc<()> {
         self.published.read().stalled_reads.clone()
@@ -439,6 +457,7 @@ impl Frontend {
         published.conditions = ServingConditions::Unavailable(Restriction::Syncing);
         (published.ledger, published.blocks) = (None, BTreeMap::new());
         published.execution_times.clear();
+        self.publish_lag(false);
         self.block_reads.signed_height.store(0, Relaxed);
     }
 

@@ -1,8 +1,8 @@
 //! Proofs of sites, accounts and the committee.
 
 use vidalia_types::{
-    AccountId, AccountProof, Committee, LeafProof, SiteId, SiteProof, encode,
-    signed_history::{CommitteeProof, GOVERNANCE_LEAF_INDEX},
+    AccountId, AccountProof, LeafProof, SiteId, SiteProof, encode,
+    signed_history::{CommitteeProof, GOVERNANCE_LEAF_INDEX, MemberContact},
 };
 
 use crate::{
@@ -45,12 +45,12 @@ pub fn verify_account_proof(
     check_signed_state(key, proof, freshness)
 }
 
-/// Returns the committee that `proof` proves, whatever its age.
+/// Returns the members that `proof` proves, whatever its age.
 pub fn verify_committee_proof(
     key: &GroupKey,
     proof: &CommitteeProof,
-) -> Result<Committee, VerifyError> {
-    let (head, tree) = (&proof.governance, "governance");
+) -> Result<Vec<MemberContact>, VerifyError> {
+    let (head, tree, index) = (&proof.governance, "governance", proof.get_leaf_index());
     check_path(
         "system",
         &head.state.system,
@@ -58,9 +58,9 @@ pub fn verify_committee_proof(
         &encode(&head.leaf),
         &head.path,
     )?;
-    check_path(tree, &head.leaf, 0, &proof.leaf.0, &proof.path)?;
+    check_path(tree, &head.leaf, index, &proof.leaf.0, &proof.path)?;
     check_signed_state(key, head, Freshness::Period(head.checkpoint.period))?;
-    (proof.decode_committee()).ok_or(VerifyError::InvalidPath { tree, index: 0 })
+    (proof.decode_members()).ok_or(VerifyError::InvalidPath { tree, index })
 }
 
 fn check_signed_state<T>(

@@ -125,8 +125,17 @@ export class BlockReader {
     }
   }
 
-  async #fetchPage(ids: readonly bigint[], freshness: BlockFreshness): Promise<VerifiedBlockProof> {
-    const [rule, deadlineMs] = [parseBlockFreshness(freshness), this.pool.computeDeadlineMs()];
+  /** Returns the timestamp of a block that depends on a new nonce. */
+  async proveTimeMs(deadlineMs: number): Promise<bigint> {
+    return (await this.#fetchPage([], drawNonce(), deadlineMs)).proof.state.timestamp_ms;
+  }
+
+  async #fetchPage(
+    ids: readonly bigint[],
+    freshness: BlockFreshness,
+    deadlineMs = this.pool.computeDeadlineMs(),
+  ): Promise<VerifiedBlockProof> {
+    const rule = parseBlockFreshness(freshness);
     const recent =
       "minHeight" in rule && (await this.#readByHeight(ids, freshness, rule, deadlineMs));
     if (recent) return this.#finishRead(ids, recent, null);

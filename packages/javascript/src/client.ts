@@ -56,7 +56,7 @@ import {
 } from "./formats.js";
 import { FreshReader, type ProofOptions } from "./freshness.js";
 import type { BatchProof, PortfolioProof, RequestProof } from "./history-formats.js";
-import { RequestFinder, type RequestLookup } from "./history.js";
+import { type LookupOutage, RequestFinder, type RequestLookup } from "./history.js";
 import { formatJson, getField } from "./json.js";
 import { OperatorPool } from "./operator-pool.js";
 import { MAX_PAGE_REQUESTS, MIN_PAGE_BYTES, PageSizer } from "./page-sizer.js";
@@ -140,7 +140,9 @@ export class Client {
       () => this.#clock.getTimeMs() + this.#clock.offsetMs,
     );
     this.#clock = new DeviceClock(this.#pool, this.verifier.getTimeMs);
-    this.#reader = new FreshReader(this.#pool, this.#clock);
+    this.#reader = new FreshReader(this.#pool, this.#clock, (deadlineMs) =>
+      this.#blocks.proveTimeMs(deadlineMs),
+    );
     const sizer = new PageSizer(MIN_PAGE_BYTES);
     this.#submissions = new Batcher(
       (requests) => sizer.selectPage(requests),
@@ -727,8 +729,9 @@ export class Client {
       return [...page.map((request, index) => [request, answers[index]] as Answer), ...rest];
     };
     const answers = await mapPages(sizer.generatePages(count, prepareEntry), submitRequests);
+    const lookupOutage: LookupOutage = {};
     const results = await mapPages(splitIntoChunks(answers, MAX_PAGE_REQUESTS), (chunk) =>
-      this.#buildResults(chunk),
+      this.#buildResults(chunk, lookupOutage),
     );
     let resultIndex = 0;
     return Array.from(
@@ -737,7 +740,7 @@ export class Client {
     );
   }
 
-  async #buildResults(answers: readonly Answer[]): Promise<SubmitResult[]> {
+  async #buildResults(answers: readonly Answer[], outage?: LookupOutage): Promise<SubmitResult[]> {
     // A request that is refused for its expiry may have executed earlier.
     const expired = answers.flatMap(([request, answer]) =>
       answer instanceof RefusedError && answer.code === "invalid_expiry" ? [request] : [],
@@ -745,6 +748,7 @@ export class Client {
     const offsetMs = expired.length > 0 ? await this.#clock.checkOffset() : 0;
     const found = await this.#finder.findRequests(
       expired.map((item) => [item.id, getExpiryMs(item)]),
+      outage,
     );
     const lookups = new Map(expired.map((request, index) => [request, found[index]]));
     return answers.map(([request, answer]) => {

@@ -8,9 +8,10 @@ import { PATH, SIGNED_STATE, TREE_HEAD } from "./formats.js";
 import { checkPath, checkState } from "./statement.js";
 import type { Verifier } from "./verifier.js";
 
-export const COMMITTEE_PATH = "/v1/committee/proof";
+export const COMMITTEE_PATH = "/v1/committee/proof?compact=true";
 /** The index of the governance tree's head in the system tree. */
 const GOVERNANCE_LEAF_INDEX = 2n;
+const HASH_BYTES = 32;
 /** Bytes of the format, the revision and the epoch, which precede the list of members. */
 const MEMBERS_OFFSET = 1 + 8 + 4;
 /** Bytes of a member's identity key, vote key, its proof, and encryption key. */
@@ -32,18 +33,26 @@ export interface Committee {
   readonly period: bigint;
 }
 
-function decodeMembers(leaf: Uint8Array): Omit<Committee, "registryId" | "period"> {
+function decodeMembers(
+  leaf: Uint8Array,
+  isCompact: boolean,
+): Omit<Committee, "registryId" | "period"> {
   const [view, identityKeys, apiUrls] = [createView(leaf), Array<string>(), Array<string>()];
-  const memberCount = view.getUint32(MEMBERS_OFFSET, true);
-  for (let offset = MEMBERS_OFFSET + 4; apiUrls.length < memberCount; offset += MEMBER_KEY_BYTES) {
-    // The id and three strings, of which the URL is the last, precede the keys.
-    let start = (offset += 2);
-    for (let index = 0; index < 3; index++) {
-      start = offset + 4;
-      offset = start + view.getUint32(offset, true);
+  let offset = isCompact ? HASH_BYTES : MEMBERS_OFFSET;
+  const readBytes = (length: number) => leaf.subarray(offset, (offset += length));
+  const readLength = () => view.getUint32((offset += 4) - 4, true);
+  const readString = () => new TextDecoder().decode(readBytes(readLength()));
+  const memberCount = readLength();
+  while (apiUrls.length < memberCount) {
+    if (isCompact) identityKeys.push(bytesToHex(readBytes(32)));
+    else {
+      // The id, the name and the peer address precede the URL.
+      offset += 2;
+      readString();
+      readString();
     }
-    apiUrls.push(new TextDecoder().decode(leaf.subarray(start, offset)).replace(/\/+$/, ""));
-    identityKeys.push(bytesToHex(leaf.subarray(offset, offset + 32)));
+    apiUrls.push(readString().replace(/\/+$/, ""));
+    if (!isCompact) identityKeys.push(bytesToHex(readBytes(MEMBER_KEY_BYTES).subarray(0, 32)));
   }
   const agreementCount = Math.floor((memberCount - 1) / 3) + 1;
   return { identityKeys, apiUrls, agreementCount, quorum: memberCount + 1 - agreementCount };
@@ -55,10 +64,12 @@ export function verifyCommitteeProof(verifier: Verifier, response: unknown): Com
   const { checkpoint, state, leaf: head } = governance;
   const [headBytes, leafBytes] = [TREE_HEAD.encodeValue(head), hexToBytes(leaf)];
   checkPath("system", headBytes, GOVERNANCE_LEAF_INDEX, state.system, governance.path);
-  checkPath("governance", leafBytes, 0n, head, path);
+  // Only the second leaf of protocol version 4 can start with the hash of the first.
+  const isCompact = leaf.slice(0, 2 * HASH_BYTES) === path[0];
+  checkPath("governance", leafBytes, isCompact ? 1n : 0n, head, path);
   checkState(governance);
   const { period } = verifier.verifyCheckpoint(checkpoint, { period: checkpoint.period });
-  return { ...decodeMembers(leafBytes), registryId: state.registry_id, period };
+  return { ...decodeMembers(leafBytes, isCompact), registryId: state.registry_id, period };
 }
 
 /** Returns the identity key of `signature`, if it is a member's and is valid. */

@@ -240,7 +240,9 @@ export class DocumentReader {
       schedule.recordProgress(chunk.length);
       return [...pages];
     };
-    return mapPages(splitIntoChunks(ids, MAX_PROOF_RECEIPTS), fetchChunk, 1);
+    // The wait for a response head uses no bandwidth, so it does not narrow the window.
+    const getTransferMs = () => this.pool.listed.transferMs;
+    return mapPages(splitIntoChunks(ids, MAX_PROOF_RECEIPTS), fetchChunk, 1, getTransferMs);
   }
 
   #fetchBatchPage(

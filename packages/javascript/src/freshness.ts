@@ -3,7 +3,7 @@
 import { MAX_CLOCK_LEAD_MS } from "./block-proof.js";
 import { type DeviceClock, MEASUREMENT_TIMEOUT_MS, describeOffset } from "./clock.js";
 import { U64, checkFieldNames } from "./codec.js";
-import { UnavailableError } from "./errors.js";
+import { UnavailableError, ignoreFailedRead } from "./errors.js";
 import {
   type Freshness,
   type Integer,
@@ -22,6 +22,8 @@ import { TimeFloor } from "./time-floor.js";
 const MAX_LATEST_AGE_PERIODS = 3n;
 /** With a correct clock and periods that are signed on time, a live read ends within this time. */
 const MAX_LIVE_READ_MS = 5_000;
+/** A live read waits for the period of a clock that is at most this fast, and otherwise uses a nonce. */
+const MAX_AWAITED_LEAD_MS = 2_000;
 
 export interface ProofOptions {
   /** Also waits for this period. */
@@ -69,7 +71,12 @@ export class FreshReader {
   readonly #floor: TimeFloor;
   #knownPeriod = 0n;
 
-  constructor(pool: OperatorPool, clock: DeviceClock) {
+  /** `proveTimeMs` returns the timestamp of a block that depends on a new nonce. */
+  constructor(
+    pool: OperatorPool,
+    clock: DeviceClock,
+    private readonly proveTimeMs: (deadlineMs: number) => Promise<bigint>,
+  ) {
     this.#pool = pool;
     this.#clock = clock;
     this.#floor = new TimeFloor(pool, clock.getTimeMs);
@@ -116,6 +123,16 @@ export class FreshReader {
     const [laterMs, leadMs] = isCurrent
       ? await Promise.all([this.#getLaterTimeMs(), this.#floor.checkLead(this.#pool.timeoutMs)])
       : [0, 0];
+    if (-(leadMs + this.#floor.delayMs) > MAX_AWAITED_LEAD_MS) {
+      // That block follows every acknowledged one, whatever any clock says.
+      const deadlineMs = this.#pool.computeDeadlineMs(MEASUREMENT_TIMEOUT_MS);
+      const timestampMs = await this.proveTimeMs(deadlineMs).catch(ignoreFailedRead);
+      if (timestampMs !== undefined) {
+        const minPeriod = U64.parseValue(options.minPeriod ?? 0, "minPeriod");
+        const exact = { period: getMaximum(getPeriod(timestampMs), minPeriod) };
+        return this.readProof({ path: route, query, ...call }, exact, verifyResponse);
+      }
+    }
     const minPeriod =
       period === undefined
         ? getMaximum(

@@ -55,6 +55,12 @@ function classifyHistory(response: unknown, expiresAtMs: bigint | undefined): Re
 
 type RequestQuery = readonly [id: string, expiresAtMs: bigint | undefined];
 
+/** Is shared by the chunks of one call, of which each would otherwise add its own timeout. */
+export interface LookupOutage {
+  /** Set once no lookup of a chunk has had an answer. */
+  error?: UnavailableError;
+}
+
 export class RequestFinder {
   constructor(
     private readonly pool: OperatorPool,
@@ -64,7 +70,9 @@ export class RequestFinder {
   /** Looks up all `requests` within one timeout. */
   async findRequests(
     requests: readonly RequestQuery[],
+    outage: LookupOutage = {},
   ): Promise<(RequestLookup | UnavailableError)[]> {
+    if (outage.error) return Array<UnavailableError>(requests.length).fill(outage.error);
     const [startedAtMs, { timeoutMs }] = [getMonotonicMs(), this.pool];
     const firstDeadlineMs = startedAtMs + ACKNOWLEDGMENT_TIME_SHARE * timeoutMs;
     // All acknowledgments come first, so that no undecidable search delays one.
@@ -72,7 +80,7 @@ export class RequestFinder {
       requests.map(([id]) => this.#findAcknowledgment(id, firstDeadlineMs)),
     );
     const deadlineMs = startedAtMs + timeoutMs;
-    return Promise.all(
+    const lookups = await Promise.all(
       requests.map(async (request, index) => {
         if (acknowledged[index]) return acknowledged[index];
         try {
@@ -84,6 +92,8 @@ export class RequestFinder {
         }
       }),
     );
+    if (lookups.every((lookup) => lookup instanceof UnavailableError)) outage.error ??= lookups[0];
+    return lookups;
   }
 
   #findAcknowledgment(id: string, deadlineMs: number): Promise<RequestLookup | undefined> {

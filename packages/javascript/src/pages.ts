@@ -12,20 +12,21 @@ export function splitIntoChunks<T>(items: readonly T[], size: number): T[][] {
 
 /**
  * Returns the concatenated results of `runPage`. It takes a page from `pages` only when that page
- * can start, and none after one has thrown.
+ * can start, and none after one has thrown. `getTimeMs` measures the duration of a page.
  */
 export async function mapPages<T, U>(
   pages: Iterable<T> | AsyncIterable<T>,
   runPage: (page: T) => Promise<U[]>,
   windowPages = INITIAL_WINDOW_PAGES,
+  getTimeMs = () => performance.now(),
 ): Promise<U[]> {
   const [running, results] = [new Set<Promise<void>>(), new Array<U[]>()];
   const errors: unknown[] = [];
   for await (const page of pages) {
     if (errors.length > 0) break;
-    const [index, startedAtMs] = [results.push([]) - 1, performance.now()];
+    const [index, startedAtMs] = [results.push([]) - 1, getTimeMs()];
     const recordResult = (result: U[]) => {
-      const step = performance.now() - startedAtMs < TARGET_PAGE_MS ? 1 : -1;
+      const step = getTimeMs() - startedAtMs < TARGET_PAGE_MS ? 1 : -1;
       windowPages = Math.min(Math.max(windowPages + step, 1), MAX_WINDOW_PAGES);
       results[index] = result;
     };

@@ -1,11 +1,15 @@
 /** Bulk work progresses past slow signers, links and mirrors, and ends in time. */
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
 import { type TestContext, test } from "node:test";
 import { setImmediate, setTimeout } from "node:timers/promises";
 
 import { AccountKey, type Client, type ClientOptions, Verifier } from "vidalia-client";
 
+import { FailoverDriver } from "../src/failover/driver.js";
 import { DocumentReader } from "../src/document-reader.js";
 import type { ProofRoute } from "../src/freshness.js";
 import { MIN_PAGE_BYTES, PageSizer, countBytes } from "../src/page-sizer.js";
@@ -118,18 +122,45 @@ test("end a bulk call after one timeout without an answer", async (context) => {
   assert.ok(bodies.size <= 8, `${bodies.size} pages`);
 });
 
-test("download one page at a time on a slow link", async (context) => {
-  let [elapsedMs, openCount, maxOpenCount] = [0, 0, 0];
+test("download one page at a time on a slow link, but not after slow heads", async (context) => {
+  let elapsedMs = 0;
   context.mock.method(performance, "now", () => elapsedMs);
-  const readProof = async () => {
-    maxOpenCount = Math.max(maxOpenCount, ++openCount);
-    await setTimeout(10);
-    [elapsedMs, openCount] = [elapsedMs + 8_000, openCount - 1];
-    return { checkpoint: { period: 1n }, pages: [] };
-  };
-  const reader = new DocumentReader({} as never, { readProof } as never, {} as never);
-  await reader.fetchBatchProof([...Array(5 * 256).keys()], {});
-  assert.equal(maxOpenCount, 1);
+  for (const isLinkSlow of [true, false]) {
+    let [openCount, maxOpenCount] = [0, 0];
+    const listed = { transferMs: 0 };
+    const readProof = async () => {
+      maxOpenCount = Math.max(maxOpenCount, ++openCount);
+      await setTimeout(10);
+      [elapsedMs, openCount] = [elapsedMs + 8_000, openCount - 1];
+      listed.transferMs += isLinkSlow ? 8_000 : 0;
+      return { checkpoint: { period: 1n }, pages: [] };
+    };
+    const reader = new DocumentReader({ listed } as never, { readProof } as never, {} as never);
+    await reader.fetchBatchProof([...Array(5 * 256).keys()], {});
+    assert.equal(maxOpenCount, isLinkSlow ? 1 : 2);
+  }
+});
+
+test("measure the transfer of a large response from its head", async (context) => {
+  const server = createServer((_, response) => {
+    void setTimeout(600).then(async () => {
+      for (let index = 0; index < 4; index++) {
+        response.write(" ".repeat(10_000));
+        await setTimeout(100);
+      }
+      response.end("{}");
+    });
+  }).listen(0, "127.0.0.1");
+  context.after(() => server.close().closeAllConnections());
+  await once(server, "listening");
+  const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  const [driver, startedAtMs] = [
+    new FailoverDriver([url], 20_000, () => {}, []),
+    performance.now(),
+  ];
+  await driver.runExchange({ path: "/", acceptResponse: () => {} });
+  const maxMs = performance.now() - startedAtMs - 590;
+  assert.ok(100 <= driver.transferMs && driver.transferMs <= maxMs, `${driver.transferMs} ms`);
 });
 
 test("leave a mirror that is behind schedule", async (context) => {
@@ -139,7 +170,11 @@ test("leave a mirror that is behind schedule", async (context) => {
     if (allowsMirrors) [elapsedMs, mirrorCallCount] = [elapsedMs + 4_500, mirrorCallCount + 1];
     return Promise.resolve({ checkpoint: { period: 1n }, pages: [] });
   };
-  const reader = new DocumentReader({} as never, { readProof } as never, {} as never);
+  const reader = new DocumentReader(
+    { listed: { transferMs: 0 } } as never,
+    { readProof } as never,
+    {} as never,
+  );
   await reader.fetchBatchProof(
     Array.from({ length: 40 * 256 }, (_, id) => id),
     {},

@@ -96,7 +96,9 @@ export async function startOperators(
   const startOperator = (behavior: Behavior & { routes?: object }, index: number) => {
     const isRouted = COMMITTEE_PATH in (behavior.routes ?? {});
     const answerCall: Behavior = (url, body) =>
-      url === COMMITTEE_PATH && !isRouted ? [200, selectProof()] : behavior(url, body);
+      url === `${COMMITTEE_PATH}?compact=true` && !isRouted
+        ? [200, selectProof()]
+        : behavior(url, body);
     return startServer(context, answerCall, signers[index]);
   };
   const urls = await Promise.all(behaviors.map(startOperator));

@@ -55,10 +55,12 @@ for (const timeoutMs of [1_000, 5_000, 20_000])
     test(`count the read of ${silentPath} toward a timeout of ${timeoutMs} ms`, async (context) => {
       const client = await createClient(context, Array<Behavior>(4).fill(respondNever), timeoutMs);
       const clock = new VirtualClock(context);
-      clock.expireExchanges(({ path }) => path === silentPath);
+      clock.expireExchanges(({ path }) => String(path).startsWith(silentPath));
       await assert.rejects(client.fetchProof({ receipt: 2 }), UnavailableError);
       assert.equal(clock.elapsedMs, timeoutMs);
     });
+
+const refuseNonce = () => Promise.reject(new UnavailableError("no block proof"));
 
 test("measure the clock once although no operator answers", async () => {
   let exchangeCount = 0;
@@ -80,7 +82,7 @@ test("accept no live proof if only one operator states the time", async (context
 test("forget a known period after a reset of the registry's time", async (context) => {
   const createPool = await startPoolFactory(context, [respondWith(`{"unix_ms":${NOW_MS}}`)]);
   const pool = createPool();
-  const reader = new FreshReader(pool, new DeviceClock(pool, () => NOW_MS));
+  const reader = new FreshReader(pool, new DeviceClock(pool, () => NOW_MS), refuseNonce);
   reader.recordPeriod(900_001_800n);
   assert.equal(await reader.readCheckpoint({}, (_, select) => select(900_000_000n)), 900_000_000n);
 });
@@ -89,7 +91,11 @@ test("read the checkpoint again after finding that the clock is slow", async (co
   const createPool = await startPoolFactory(context, [respondWith(`{"unix_ms":${NOW_MS}}`)]);
   for (const oldPeriod of [899_999_990n, 899_999_000n]) {
     const pool = createPool();
-    const reader = new FreshReader(pool, new DeviceClock(pool, () => NOW_MS - 3_600_000));
+    const reader = new FreshReader(
+      pool,
+      new DeviceClock(pool, () => NOW_MS - 3_600_000),
+      refuseNonce,
+    );
     const periods = [oldPeriod, oldPeriod];
     const period = await reader.readCheckpoint({}, (_, select) =>
       select(periods.pop() ?? 900_000_000n),
@@ -126,7 +132,11 @@ test("allow for the delay of the reported time", async (context) => {
       throw new UnavailableError("no operator answered");
     },
   );
-  const reader = new FreshReader(pool, new DeviceClock(pool, () => NOW_MS - 60_000 + elapsedMs));
+  const reader = new FreshReader(
+    pool,
+    new DeviceClock(pool, () => NOW_MS - 60_000 + elapsedMs),
+    refuseNonce,
+  );
   await assert.rejects(reader.readProof({ path: "/proof" }, {}, String), UnavailableError);
   // The period ends 501 ms after the start, and the rest of the delay counts toward the timeout.
   assert.deepEqual(reads, [[900_000_000, 10_501]]);
@@ -135,7 +145,7 @@ test("allow for the delay of the reported time", async (context) => {
 test("keep a known period if the operators' time is unknown", async (context) => {
   const pool = createSilentPool(20_000, () => {});
   const { mock } = context.mock.method(pool, "runExchange");
-  const reader = new FreshReader(pool, new DeviceClock(pool, () => NOW_MS));
+  const reader = new FreshReader(pool, new DeviceClock(pool, () => NOW_MS), refuseNonce);
   reader.recordPeriod(900_000_030n);
   await assert.rejects(reader.readCheckpoint({}, String), UnavailableError);
   assert.equal(mock.calls.at(-1)?.arguments[0]?.period, 900_000_030);
@@ -157,7 +167,7 @@ for (const [clockErrorMs, expected] of [
       throw new UnavailableError("no operator answered");
     });
     const clock = new DeviceClock(pool, () => NOW_MS + clockErrorMs + elapsedMs);
-    const reader = new FreshReader(pool, clock);
+    const reader = new FreshReader(pool, clock, refuseNonce);
     for (let index = 0; index < 2; index++) {
       startedAtMs = elapsedMs;
       await assert.rejects(reader.readProof({ path: "/proof" }, {}, String), UnavailableError);
@@ -175,7 +185,11 @@ test("accept a current proof although the reported time is delayed", async (cont
     if (elapsedMs === 0) return 60_000 - (elapsedMs = 10_000);
     throw new UnavailableError("no operator answered");
   });
-  const reader = new FreshReader(pool, new DeviceClock(pool, () => NOW_MS - 70_000 + elapsedMs));
+  const reader = new FreshReader(
+    pool,
+    new DeviceClock(pool, () => NOW_MS - 70_000 + elapsedMs),
+    refuseNonce,
+  );
   const period = await reader.readProof({ path: "/proof" }, {}, (_, select) =>
     select(900_000_000n),
   );

@@ -242,3 +242,13 @@ test("refuse a committee proof with any changed hex string", () => {
     });
   }
 });
+
+test("decode the same members from the compact leaf, and refuse its imitation", () => {
+  const verifier = new Verifier(VECTORS.group_key);
+  const { proof, compact_proof, imitated_proof } = COMMITTEE_VECTORS;
+  assert.deepEqual(
+    verifyCommitteeProof(verifier, compact_proof),
+    verifyCommitteeProof(verifier, proof),
+  );
+  assert.throws(() => verifyCommitteeProof(verifier, imitated_proof), { code: "invalid_path" });
+});

@@ -61,6 +61,8 @@ export const BLOCK_VECTORS = readVectorFile("blocks.json") as typeof VECTORS;
 
 export const COMMITTEE_VECTORS = readVectorFile("committee.json") as {
   proof: object;
+  compact_proof: object;
+  imitated_proof: object;
   answers: (Record<
     "method" | "target" | "request_body" | "body" | "signed_body" | "identity_key",
     string

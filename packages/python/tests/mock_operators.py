@@ -85,8 +85,9 @@ def start_operator(
         def do_GET(self) -> None:
             content = self.rfile.read(int(self.headers.get("content-length", 0)))
             url = re.sub("[?&]answer_nonce=[0-9a-f]{32}$", "", self.path)
-            is_default = url in default_routes and not (
-                isinstance(behavior, dict) and url in behavior
+            path = url.partition("?")[0]
+            is_default = path in default_routes and not (
+                isinstance(behavior, dict) and path in behavior
             )
             script = select_script(default_routes if is_default else behavior, url, content)
             reply = script.pop(0) if len(script) > 1 else script[0]

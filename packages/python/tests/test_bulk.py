@@ -5,7 +5,8 @@ import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from threading import Barrier, Event, Lock, get_ident
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from threading import Barrier, Event, Lock, Thread, get_ident
 from types import SimpleNamespace
 
 import pytest
@@ -17,6 +18,7 @@ from mock_operators import (
     Reply,
     Responder,
     build_refusal,
+    build_registry,
     report_time,
     select_script,
     start_registry,
@@ -169,19 +171,34 @@ def test_end_bulk_call_after_one_timeout_without_answer(create_client: ClientFac
     assert len(bodies) <= 8
 
 
-def test_download_one_page_at_a_time_on_slow_link(
-    create_client: ClientFactory, monkeypatch: pytest.MonkeyPatch
+@pytest.mark.parametrize("is_link_slow", [True, False])
+def test_download_one_page_at_a_time_only_on_slow_link(
+    monkeypatch: pytest.MonkeyPatch, is_link_slow: bool
 ) -> None:
     document, start_times = HISTORY_VECTORS["documents"]["pledged_part"], []
 
-    def answer_slowly(_url: str, _body: bytes) -> Reply:
-        start_times.append(time.monotonic())
-        time.sleep(2.1)
-        return 200, document["text"]
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            start_times.append(time.monotonic())
+            self.rfile.read(int(self.headers["content-length"]))
+            time.sleep(0 if is_link_slow else 3)
+            self.send_response_only(200)
+            self.end_headers()
+            for _ in range(30):
+                self.wfile.write(b" " * 10_000)
+                time.sleep(0.1 * is_link_slow)
+            self.wfile.write(document["text"].encode())
 
     monkeypatch.setattr("vidalia.document_reader.MAX_PROOF_RECEIPTS", 1)
-    create_client(answer_slowly)._documents._fetch_pages(document["receipts"] * 3, 900_000_000)
-    assert min(right - left for left, right in itertools.pairwise(start_times)) > 2
+    with ExitStack() as stack:
+        server = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), Handler))
+        Thread(target=server.serve_forever, args=[0.01]).start()
+        stack.callback(server.shutdown)
+        registry = build_registry([f"http://127.0.0.1:{server.server_port}"])
+        client = stack.enter_context(Client(registry, get_time_ms=lambda: NOW_MS + 2_000))
+        client._documents._fetch_pages(document["receipts"] * 3, 900_000_000)
+    gaps_s = [right - left for left, right in itertools.pairwise(start_times)]
+    assert (min(gaps_s) > 2) == is_link_slow
 
 
 def test_leave_mirror_that_is_behind_schedule(

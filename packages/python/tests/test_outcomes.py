@@ -128,7 +128,6 @@ def test_wait_for_sole_holder_of_history(
     assert client.fetch_acknowledgment(REQUEST.id).result.outcome == "committed"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 def test_look_up_expired_requests_of_all_pages_within_one_timeout(
     create_client: ClientFactory, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -139,8 +138,7 @@ def test_look_up_expired_requests_of_all_pages_within_one_timeout(
     clock = VirtualClock(monkeypatch)
     clock.expire_exchanges(lambda exchange: str(exchange.path).endswith("/history"))
     assert all(isinstance(item, UnknownOutcomeError) for item in client.submit_requests(requests))
-    if clock.elapsed_ms > 5_000:
-        pytest.fail("known issue: each page of lookups takes its own timeout")
+    assert clock.elapsed_ms <= 5_000
 
 
 def test_look_up_expired_requests_that_together_exceed_the_timeout(

@@ -30,7 +30,7 @@ def test_count_clock_measurements_toward_timeout(
     create_client: ClientFactory, monkeypatch: pytest.MonkeyPatch, timeout_s: int, silent_path: str
 ) -> None:
     client, clock = create_client(*[[None]] * 4, timeout_s=timeout_s), VirtualClock(monkeypatch)
-    clock.expire_exchanges(lambda exchange: exchange.path == silent_path)
+    clock.expire_exchanges(lambda exchange: str(exchange.path).startswith(silent_path))
     with pytest.raises(UnavailableError):
         client.fetch_proof(2)
     assert clock.elapsed_ms == 1_000 * timeout_s

@@ -240,3 +240,11 @@ def test_refuse_committee_proof_with_changed_hex_string() -> None:
         changed = text[:index] + ("1" if text[index] == "0" else "0") + text[index + 1 :]
         with pytest.raises(VerifyError):
             verify_committee_proof(verifier, json.loads(changed))
+
+
+def test_decode_same_members_from_compact_leaf_and_refuse_its_imitation() -> None:
+    verifier = Verifier(VECTORS["group_key"])
+    expected = verify_committee_proof(verifier, COMMITTEE_VECTORS["proof"])
+    assert verify_committee_proof(verifier, COMMITTEE_VECTORS["compact_proof"]) == expected
+    with pytest.raises(VerifyError, match="governance"):
+        verify_committee_proof(verifier, COMMITTEE_VECTORS["imitated_proof"])

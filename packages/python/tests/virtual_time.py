@@ -40,7 +40,12 @@ class VirtualClock:
 def replace_exchanges(
     patch: pytest.MonkeyPatch, run_exchange: Callable[[Exchange[object]], object]
 ) -> None:
-    """Every client has `COMMITTEE`, and makes no call."""
+    """Every client has `COMMITTEE`, and makes no call. It gets no block proof."""
+
+    def refuse_exchange(*_: object) -> object:
+        raise UnavailableError("no operator answered")
+
+    patch.setattr(FailoverDriver, "run_exchange", refuse_exchange)
     patch.setattr(OperatorPool, "fetch_committee", lambda *_: COMMITTEE)
     patch.setattr(OperatorPool, "run_exchange", lambda _, exchange: run_exchange(exchange))
 

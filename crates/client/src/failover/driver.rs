@@ -7,10 +7,13 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 use super::{Attempts, CallResult, Plan, Pool, Traffic};
-use crate::transport::{Call, MAX_CONNECTIONS, Progress, Reply, Transport};
+use crate::{
+    download_window,
+    transport::{Call, MAX_CONNECTIONS, Progress, Reply, Transport},
+};
 
 const DEFAULT_RETRY_AFTER: Duration = Duration::from_secs(1);
-/// An exchange outlasts its deadline while a large response arrives without such a pause.
+/// An exchange outlasts its deadline while a large response that can end in time arrives without such a pause.
 const MAX_TRANSFER_PAUSE: Duration = Duration::from_secs(5);
 
 /// The evaluation of one reply; see [`CallResult`].
@@ -62,6 +65,9 @@ struct ExchangeState<'a> {
     driver: &'a Driver,
     attempts: Mutex<Attempts>,
     last_transfer_at: Mutex<Option<Instant>>,
+    /// The last transfer of a response that could end within `max_extension` of `deadline`.
+    extended_at: Mutex<Option<Instant>>,
+    deadline: Instant,
     max_extension: Duration,
 }
 
@@ -88,8 +94,18 @@ impl ExchangeState<'_> {
                     attempts.record_head(pool, now_ms, operator)
                 });
             }
-            Progress::LargeBody => {
-                *self.last_transfer_at.lock() = Some(Instant::now());
+            Progress::LargeBody {
+                duration,
+                remaining_duration,
+            } => {
+                let now = Instant::now();
+                download_window::record_transfer(duration);
+                *self.last_transfer_at.lock() = Some(now);
+                if let Some(remaining_duration) = remaining_duration
+                    && now + remaining_duration <= self.deadline + self.max_extension
+                {
+                    *self.extended_at.lock() = Some(now);
+                }
                 self.update_policy(|attempts, pool, now_ms| {
                     attempts.record_transfer(pool, now_ms, operator)
                 });
@@ -106,7 +122,7 @@ impl ExchangeState<'_> {
 
     fn extend_deadline(&self, deadline: Instant) -> Instant {
         let end = self
-            .last_transfer_at
+            .extended_at
             .lock()
             .map_or(deadline, |time| time + MAX_TRANSFER_PAUSE);
         end.clamp(deadline, deadline + self.max_extension)
@@ -174,10 +190,11 @@ impl Driver {
             driver: self,
             attempts: Mutex::new(Attempts::new(plan)),
             last_transfer_at: Mutex::default(),
+            extended_at: Mutex::default(),
+            deadline: Instant::now() + timeout,
             max_extension,
         };
-        let (mut deadline, mut last_error) =
-            (Instant::now() + timeout, "no operator answered".to_owned());
+        let (mut deadline, mut last_error) = (state.deadline, "no operator answered".to_owned());
         let (mut calls, mut start_times) = (FuturesUnordered::new(), Vec::new());
         while !exchange.is_complete() && Instant::now() < state.extend_deadline(deadline) {
             let (operators, wake_at_ms) = state.update_policy(Attempts::poll_calls);

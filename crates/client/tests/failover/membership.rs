@@ -181,8 +181,7 @@ async fn refuse_only_receipt_beyond_the_proved_tree_in_a_halt() {
 
 /// Two former members with a forged list would send the same answers.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: less than a quorum cannot confirm a refusal")]
-async fn report_expired_period_in_a_halt_without_a_quorum() {
+async fn accept_no_refusal_in_a_halt_without_a_quorum() {
     start_stepped_clock();
     let mut behaviors = [Behavior::Frozen; 4];
     behaviors[..2].fill(Behavior::Refusing(ErrorCode::PeriodExpired));
@@ -191,10 +190,7 @@ async fn report_expired_period_in_a_halt_without_a_quorum() {
     let result = limit_timeouts(&cluster.client, 2_000)
         .fetch_proof(ReceiptId(0), ProofTarget::Period(Period(9)))
         .await;
-    assert!(
-        matches!(result, Err(ReadError::Refused(_))),
-        "known issue: less than a quorum cannot confirm a refusal"
-    );
+    check_unavailable(result);
 }
 
 #[tokio::test(start_paused = true)]

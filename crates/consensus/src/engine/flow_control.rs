@@ -17,6 +17,11 @@ use super::Consensus;
 use crate::lanes::OwnLane;
 
 impl Consensus {
+    /// Returns whether this operator is behind the others, so that its clients should use those.
+    pub fn is_lagging(&self) -> bool {
+        self.shedding.is_lagging
+    }
+
     /// Returns the bytes of requests that the own lane can admit now.
     pub fn compute_admission_budget(&self, now: Now) -> usize {
         let now_ms = now.monotonic_ms;

@@ -102,7 +102,7 @@ fn define_sharing_by_first_quorum_of_accepted_dealings() {
         Err(GovernanceError::WrongCeremony(FIRST))
     );
     chain.advance_block(1);
-    assert_eq!(chain.governance.to_leaves().len(), 1 + 5);
+    assert_eq!(chain.governance.to_leaves().len(), 2 + 5);
     assert_eq!(chain.governance.blobs.len(), 5);
     assert_eq!(
         chain.governance.build_ceremony_summary().unwrap().phase,

@@ -150,18 +150,16 @@ fn leave_state_unchanged_in_idle_block() {
     assert_eq!(chain.governance.get_revision(), revision);
 }
 
-/// A committee proof contains the first leaf as hexadecimal text, and its response is not compressed.
+/// A committee proof contains its leaf as hexadecimal text, and its response is not compressed.
 #[test]
-#[should_panic(expected = "known issue: the committee proof is too large for a slow link")]
 fn fit_committee_proof_of_100_members_into_the_default_timeout_on_a_slow_link() {
     const LINK_BITS_PER_SECOND: usize = 64_000;
     const DEFAULT_READ_TIMEOUT_SECONDS: usize = 20;
     let max_byte_count = LINK_BITS_PER_SECOND / 8 * DEFAULT_READ_TIMEOUT_SECONDS;
-    let leaf = ByteString(create_keyed_chain(100).governance.encode_first_leaf());
+    let leaf = ByteString(create_keyed_chain(100).governance.encode_members_leaf().1);
     let byte_count = serde_json::to_vec(&leaf).unwrap().len();
     assert!(
         byte_count <= max_byte_count,
-        "known issue: the committee proof is too large for a slow link: \
-         byte_count {byte_count}, max_byte_count {max_byte_count}"
+        "byte_count {byte_count}, max_byte_count {max_byte_count}"
     );
 }

@@ -25,7 +25,7 @@ use vidalia_types::{
         HeightRange, MAX_PAGE_RECEIPTS, PageQuery, ReceiptPage, SerialRange, SuspendedSites,
         get_cursor_height, get_first_cursor,
     },
-    signed_history::{HISTORY_NAMESPACE, SignedHistory, build_history_message},
+    signed_history::{CommitteeQuery, HISTORY_NAMESPACE, SignedHistory, build_history_message},
 };
 
 use super::{
@@ -366,10 +366,17 @@ async fn get_request_history(
 }
 
 /// Uses the latest checkpoint, whatever its age, so that requests can be looked up in a halt.
-async fn get_committee_proof(State(api): State<Api>) -> ApiResult<Response> {
+async fn get_committee_proof(
+    State(api): State<Api>,
+    Query(query): Query<CommitteeQuery>,
+) -> ApiResult<Response> {
     api.check_capability(Capability::ReadHistory)?;
-    api.run_read(GOVERNANCE_QUERY_COST, |api| {
-        let proof = (api.core.frontend).read_proof(None, LedgerReader::prove_committee)?;
+    let prove = match query.compact {
+        Some(true) => LedgerReader::prove_members,
+        _ => LedgerReader::prove_committee,
+    };
+    api.run_read(GOVERNANCE_QUERY_COST, move |api| {
+        let proof = api.core.frontend.read_proof(None, prove)?;
         Ok(build_unproved_response(proof))
     })
     .await

@@ -130,6 +130,12 @@ impl ProofSource for Api {
         period: Period,
         format: Format,
     ) -> ApiResult<Bytes> {
+        if matches!(
+            subject,
+            ProofSubject::Receipt(_) | ProofSubject::Receipts(_) | ProofSubject::Batch(_)
+        ) {
+            self.core.frontend.check_lag()?;
+        }
         let follows_write = claim_writer_proof(self, &subject);
         charge_proof_read(subject.get_proof_count(), follows_write).await?;
         match subject {

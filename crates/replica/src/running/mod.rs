@@ -383,6 +383,8 @@ impl Running {
         self.poll_snapshot(host, now);
         self.update_introduction(host, now);
         self.poll_repair(host, now);
+        (host.frontend)
+            .publish_lag((self.consensus.as_ref()).is_some_and(|consensus| consensus.is_lagging()));
         let consensus = self.consensus.as_ref()?;
         host.frontend.admission.set_lane_limits(
             consensus.compute_admission_budget(now),

@@ -34,6 +34,23 @@ fn build_committee() -> Committee {
 fn build_committee_proof(registry: &Registry) -> CommitteeProof {
     let leaf = encode(&(2u8, 7u64, build_committee(), "later fields"));
     let (head, path) = embed_leaf(&leaf, 0, 3);
+    sign_governance_leaf(registry, leaf, head, path)
+}
+
+/// Proves the second of two leaves, which starts with `prefix`. The first has the hash `[1; 32]`.
+fn build_compact_proof(registry: &Registry, prefix: Hash) -> CommitteeProof {
+    let first_hash = Hash([1; 32]);
+    let leaf = encode(&(prefix, MemberContact::list_members(&build_committee())));
+    let root = hash_node(&first_hash, &hash_leaf(&leaf));
+    sign_governance_leaf(registry, leaf, TreeHead { root, size: 2 }, vec![first_hash])
+}
+
+fn sign_governance_leaf(
+    registry: &Registry,
+    leaf: Vec<u8>,
+    head: TreeHead,
+    path: Vec<Hash>,
+) -> CommitteeProof {
     let (mut state, head_path);
     state = registry.build_proof(PLEDGED_RECEIPT).state;
     (state.system, head_path) = embed_leaf(&encode(&head), GOVERNANCE_LEAF_INDEX, 4);
@@ -80,6 +97,8 @@ pub fn build_committee_vectors() -> Value {
     };
     json!({
         "proof": proof,
+        "compact_proof": build_compact_proof(&Registry::new(1), Hash([1; 32])),
+        "imitated_proof": build_compact_proof(&Registry::new(1), Hash([2; 32])),
         "identity_seeds": Vec::from_iter((0..=MEMBER_COUNT).map(|index| Hash([index; 32]))),
         "expired": sign_answers(None),
         "executed": sign_answers(Some(result)),
@@ -147,7 +166,13 @@ fn verify_each_link_of_a_committee_proof() {
         edit_proof(&mut proof);
         verify_committee_proof(&registry.key, &proof).map_err(|error| error.get_code())
     };
-    assert_eq!(verify_edited(|_| {}), Ok(build_committee()));
+    let members = MemberContact::list_members(&build_committee());
+    assert_eq!(verify_edited(|_| {}), Ok(members.clone()));
+    let [compact, imitated] = [1, 2].map(|byte| {
+        let proof = build_compact_proof(&registry, Hash([byte; 32]));
+        verify_committee_proof(&registry.key, &proof).map_err(|error| error.get_code())
+    });
+    assert_eq!((compact, imitated), (Ok(members), Err("invalid_path")));
     assert_eq!(
         verify_edited(|proof| proof.leaf.0[13] = 1),
         Err("invalid_path")

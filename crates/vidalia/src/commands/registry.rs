@@ -21,7 +21,7 @@ pub struct RegistryArguments {
     #[arg(long, value_name = "FILE")]
     registry: PathBuf,
     /// Time after which a request expires and a read gives up [default: 20, and up to 64 more for a
-    /// response that is still arriving]
+    /// response that is arriving and completes by then]
     #[arg(long, value_name = "S", value_parser = clap::value_parser!(u64).range(1..=55))]
     timeout_seconds: Option<u64>,
 }

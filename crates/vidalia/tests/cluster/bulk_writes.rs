@@ -237,17 +237,45 @@ async fn start_endless_download() -> TestCluster {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: an arriving response extends the timeout")]
 async fn end_slow_download_at_the_default_timeout() {
     let cluster = start_endless_download().await;
     let mut child = spawn_write(&cluster.workspace, "prove --receipt 1 --output p.json");
     tokio::time::sleep(Duration::from_secs(30)).await;
     child.kill().unwrap();
     let status = child.wait().unwrap().code();
-    assert_eq!(
-        status.expect("known issue: an arriving response extends the timeout"),
-        3
-    );
+    assert_eq!(status.expect("the command has ended"), 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn extend_the_timeout_only_for_a_response_that_completes_within_the_extension() {
+    let cluster = TestCluster::start().await;
+    // 10,000 bytes arrive every 200 ms, so these responses take 4 s and 100 s.
+    for chunk_count in [20, 500] {
+        let send_slowly = move || async move {
+            let chunks = stream::repeat(()).take(chunk_count).then(async |()| {
+                tokio::time::sleep(Duration::from_millis(200)).await;
+                std::io::Result::Ok(vec![0; 10_000])
+            });
+            let length = [("content-length", (10_000 * chunk_count).to_string())];
+            (length, Body::from_stream(chunks))
+        };
+        let router = axum::Router::new().fallback(send_slowly);
+        let mut registry = replace_operator(&cluster, router).await;
+        registry.operators.truncate(1);
+        let client = vidalia_client::Client::from_registry(&registry).unwrap();
+        let client = client.with_options(vidalia_client::ClientOptions {
+            read_timeout: Duration::from_secs(2),
+            max_timeout_extension: Duration::from_secs(6),
+            ..Default::default()
+        });
+        let started_at = Instant::now();
+        client
+            .fetch_checkpoint(vidalia_types::Period(1))
+            .await
+            .unwrap_err();
+        let is_extended = started_at.elapsed() >= Duration::from_secs(4);
+        assert_eq!(is_extended, chunk_count == 20, "{:?}", started_at.elapsed());
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

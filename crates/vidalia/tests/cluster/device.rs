@@ -66,7 +66,9 @@ async fn write_with_fast_clock_and_name_its_offset_in_reads() {
     let client = create_client(&cluster, get_wrong_time::<45_000>);
     transfer_receipt(&client, ReceiptId(1), AccountId(1), AccountId(2)).await;
     let bank = create_client(&cluster, get_wrong_time::<45_000>);
-    let result = bank.fetch_proof(ReceiptId(1), ProofTarget::Current).await;
+    let proof = bank.fetch_proof(ReceiptId(1), ProofTarget::Current).await;
+    assert_eq!(proof.unwrap().receipt.holder, AccountId(2));
+    let result = bank.fetch_proof(ReceiptId(1), ProofTarget::Latest).await;
     let Err(ReadError::WrongClock { offset, .. }) = result else {
         panic!("expected WrongClock, got {result:?}");
     };
@@ -74,15 +76,10 @@ async fn write_with_fast_clock_and_name_its_offset_in_reads() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a fast clock fails a live proof")]
 async fn prove_with_clock_that_is_fast_by_more_than_the_timeout() {
     let cluster = TestCluster::start().await;
     let bank = create_client(&cluster, get_wrong_time::<45_000>);
     let result = bank.fetch_proof(ReceiptId(1), ProofTarget::Current).await;
-    assert!(
-        !matches!(result, Err(ReadError::WrongClock { .. })),
-        "known issue: a fast clock fails a live proof"
-    );
     assert_eq!(result.unwrap().receipt.holder, AccountId(1));
 }
 

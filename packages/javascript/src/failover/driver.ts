@@ -27,7 +27,7 @@ const PENDING_CODES = ["not_signed", "internal"];
 /** Refusals of a period, history or an index that other operators may still keep. */
 const LOCAL_CODES = ["period_expired", "disabled"];
 /** Wait for the other operators after a quorum lacks history that one of them could prove. */
-const HOLDER_WAIT_MS = 1_000;
+const HOLDER_WAIT_MS = 4_000;
 const MAX_POLL_INTERVAL_MS = 1_000;
 /** `setTimeout` fires at once for a longer delay. */
 export const MAX_TIMER_MS = 2 ** 31 - 1;
@@ -186,6 +186,9 @@ function cancelCalls(controllers: Set<AbortController>, delayMs: number): void {
 export class FailoverDriver {
   readonly #pool: Pool;
   #succeededAtMs = 0;
+  /** The total time for which any large response has been arriving, and the end of that time. */
+  transferMs = 0;
+  #transferEndMs = 0;
   readonly #permits: Partial<Record<Traffic, Semaphore>> = {};
   /** The least number of these operators that includes an honest one, if all are members. */
   readonly agreementCount: number;
@@ -305,10 +308,12 @@ export class FailoverDriver {
       let target = typeof path === "string" ? path : path();
       if (hasNonce) target = appendNonce(target);
       const sentAtMs = performance.now();
+      let headAtMs = sentAtMs;
       const response = await fetchResponse(apiUrl + target, controller.signal, payload, {
         recordHead: (dateMs) => {
           if (!controllers.has(controller)) return;
           restartTimer();
+          headAtMs = performance.now();
           attempts.recordHead(getMonotonicMs(), operator);
           recordHead?.(apiUrl);
           if (!isMirror && !Number.isNaN(dateMs)) this.recordDate(dateMs);
@@ -316,6 +321,9 @@ export class FailoverDriver {
         recordTransfer: () => {
           if (!controllers.has(controller)) return;
           restartTimer();
+          const startMs = Math.max(headAtMs, this.#transferEndMs);
+          this.#transferEndMs = performance.now();
+          this.transferMs += this.#transferEndMs - startMs;
           attempts.recordTransfer(getMonotonicMs(), operator);
         },
       });

@@ -107,8 +107,14 @@ class BlockReader:
             raise MissingProofError(acknowledgment, cause) from cause
         return ProvedWrite(verified.proof, verified.nonce, acknowledgment)
 
-    def fetch_page(self, ids: Sequence[int], freshness: BlockFreshness) -> VerifiedBlockProof:
-        deadline_ms = self._pool.compute_deadline_ms()
+    def prove_time_ms(self, deadline_ms: int) -> int:
+        """Returns the timestamp of a block that depends on a new nonce."""
+        return self.fetch_page([], select_freshness({}), deadline_ms).proof.state.timestamp_ms
+
+    def fetch_page(
+        self, ids: Sequence[int], freshness: BlockFreshness, deadline_ms: int | None = None
+    ) -> VerifiedBlockProof:
+        deadline_ms = deadline_ms or self._pool.compute_deadline_ms()
         if freshness.nonce is None and (
             recent := self._read_by_height(ids, freshness, deadline_ms)
         ):

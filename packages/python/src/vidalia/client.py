@@ -50,7 +50,7 @@ from vidalia.formats import (
     SiteProof,
 )
 from vidalia.freshness import FreshReader, ProofRoute
-from vidalia.history import RequestFinder, RequestLookup
+from vidalia.history import LookupOutage, RequestFinder, RequestLookup
 from vidalia.history_formats import BatchProof, PortfolioProof, RequestProof
 from vidalia.json_text import get_field
 from vidalia.operations import Enforce, Operation, Pledge, Release, Transfer, VersionedReceipt
@@ -126,7 +126,7 @@ class Client:
             self.registry, self.verifier, timeout_s, self._record_date, self._get_corrected_time_ms
         )
         self._clock = DeviceClock(self._pool, self.verifier.get_time_ms)
-        self._reader = FreshReader(self._pool, self._clock)
+        self._reader = FreshReader(self._pool, self._clock, self._prove_time_ms)
         self._versions = VersionReader(self._pool)
         self._bulk_sizer, shared_sizer = PageSizer(MIN_PAGE_BYTES), PageSizer(MIN_PAGE_BYTES)
         self._submissions = Batcher[SignedRequest, PageResult](
@@ -652,11 +652,14 @@ class Client:
         answers = map_pages(pages, submit_page)
         # Lookups are CPU-bound, so concurrent chunks would all miss their deadlines.
         chunks = split_into_chunks(answers, MAX_PAGE_REQUESTS)
-        results = (result for chunk in chunks for result in self._build_results(chunk))
+        lookup_outage = LookupOutage()
+        results = (item for chunk in chunks for item in self._build_results(chunk, lookup_outage))
         return [entry if isinstance(entry, Exception) else next(results) for entry in taken]
 
     def _build_results(
-        self, answers: Sequence[tuple[SignedRequest, PageResult]]
+        self,
+        answers: Sequence[tuple[SignedRequest, PageResult]],
+        outage: LookupOutage | None = None,
     ) -> list[SubmitResult]:
         # A request that is refused for its expiry may have executed earlier.
         expired = [
@@ -665,7 +668,9 @@ class Client:
             if isinstance(answer, RefusedError) and answer.code == "invalid_expiry"
         ]
         offset_ms = self._clock.check_offset() if expired else 0
-        found = self._finder.find_requests([(item.id, item.expires_at_ms) for item in expired])
+        found = self._finder.find_requests(
+            [(item.id, item.expires_at_ms) for item in expired], outage
+        )
         lookups = dict(zip(expired, found, strict=True))
 
         def build_result(request: SignedRequest, answer: PageResult) -> SubmitResult:
@@ -688,6 +693,9 @@ class Client:
 
     def _record_acknowledgment(self, acknowledgment: Acknowledgment) -> None:
         self._reader.record_period(get_period(acknowledgment.block.record.timestamp_ms))
+
+    def _prove_time_ms(self, deadline_ms: int) -> int:
+        return self._blocks.prove_time_ms(deadline_ms)
 
     def _record_date(self, unix_ms: int) -> None:
         self._clock.record_operator_time(unix_ms)

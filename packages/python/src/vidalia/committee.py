@@ -1,6 +1,7 @@
 """The members of a registry, proved under the group key."""
 
 from dataclasses import dataclass
+from io import BytesIO
 
 from vidalia.answer_signature import AnswerSignature
 from vidalia.codec import ByteString, parse_struct, require_object
@@ -9,9 +10,10 @@ from vidalia.json_text import format_json
 from vidalia.statement import check_path, check_state
 from vidalia.verifier import Verifier
 
-COMMITTEE_PATH = "/v1/committee/proof"
+COMMITTEE_PATH = "/v1/committee/proof?compact=true"
 _GOVERNANCE_LEAF_INDEX = 2
 """The index of the governance tree's head in the system tree."""
+_HASH_BYTES = 32
 _MEMBERS_OFFSET = 1 + 8 + 4
 """Bytes of the format, the revision and the epoch, which precede the list of members."""
 _MEMBER_KEY_BYTES = 32 + 96 + 48 + 128
@@ -54,22 +56,24 @@ class Committee:
         return signature.identity_key.hex() if signature.is_valid(self.registry_id) else None
 
 
-def _decode_members(leaf: bytes) -> tuple[tuple[bytes, ...], tuple[str, ...]]:
+def _decode_members(leaf: bytes, is_compact: bool) -> tuple[tuple[bytes, ...], tuple[str, ...]]:
     """Returns the identity keys and the API URLs."""
+    stream = BytesIO(leaf[_HASH_BYTES if is_compact else _MEMBERS_OFFSET :])
 
-    def read_length(offset: int) -> int:
-        return int.from_bytes(leaf[offset : offset + 4], "little")
+    def read_length() -> int:
+        return int.from_bytes(stream.read(4), "little")
 
-    identity_keys, api_urls, offset = [], [], _MEMBERS_OFFSET + 4
-    for _member in range(read_length(_MEMBERS_OFFSET)):
-        # The id and three strings, of which the URL is the last, precede the keys.
-        offset += 2
-        for _string in range(3):
-            start = offset + 4
-            offset = start + read_length(offset)
-        api_urls.append(leaf[start:offset].decode().rstrip("/"))
-        identity_keys.append(leaf[offset : offset + 32])
-        offset += _MEMBER_KEY_BYTES
+    identity_keys, api_urls = [], []
+    for _member in range(read_length()):
+        if is_compact:
+            identity_key, api_url = stream.read(32), stream.read(read_length())
+        else:
+            # The id and three strings, of which the URL is the last, precede the keys.
+            stream.read(2)
+            *_, api_url = (stream.read(read_length()) for _ in range(3))
+            identity_key = stream.read(_MEMBER_KEY_BYTES)[:32]
+        identity_keys.append(identity_key)
+        api_urls.append(api_url.decode().rstrip("/"))
     return tuple(identity_keys), tuple(api_urls)
 
 
@@ -78,7 +82,9 @@ def verify_committee_proof(verifier: Verifier, response: object) -> Committee:
     proof = parse_struct(_CommitteeProof, require_object(response), "proof")
     head, period = proof.governance, proof.governance.checkpoint.period
     check_path("system", head.leaf, _GOVERNANCE_LEAF_INDEX, head.state.system, head.path)
-    check_path("governance", proof.leaf, 0, head.leaf, proof.path)
+    # Only the second leaf of protocol version 4 can start with the hash of the first.
+    is_compact = proof.leaf[:_HASH_BYTES] in proof.path[:1]
+    check_path("governance", proof.leaf, int(is_compact), head.leaf, proof.path)
     check_state(head)
     verifier.verify_checkpoint(format_json(head.checkpoint), period=period)
-    return Committee(*_decode_members(proof.leaf), head.state.registry_id, period)
+    return Committee(*_decode_members(proof.leaf, is_compact), head.state.registry_id, period)

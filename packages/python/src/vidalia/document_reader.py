@@ -210,7 +210,11 @@ class DocumentReader:
             schedule.received_count += len(chunk)
             return list(proof.pages)
 
-        return tuple(map_pages(split_into_chunks(ids, MAX_PROOF_RECEIPTS), fetch_chunk, 1))
+        # The wait for a response head uses no bandwidth, so it does not narrow the window.
+        get_time_s = self._pool.listed.transfer_clock.get_time_s
+        return tuple(
+            map_pages(split_into_chunks(ids, MAX_PROOF_RECEIPTS), fetch_chunk, 1, get_time_s)
+        )
 
     def _fetch_batch_page(
         self, ids: Sequence[int], period: int | None, *, allows_mirrors: bool = True

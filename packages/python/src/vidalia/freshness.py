@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import reduce
 from threading import Event, Lock, Timer
@@ -30,6 +31,9 @@ T = TypeVar("T")
 
 _MAX_LATEST_AGE_PERIODS = 3
 """While periods are signed on time, the latest checkpoint is at most this many periods old."""
+_MAX_AWAITED_LEAD_MS = 2_000
+"""A live read waits for the period of a clock that is at most this fast, or else uses a nonce."""
+_NONCE_TIMEOUT_S = 3
 _MAX_LIVE_READ_S = 5
 """With a correct clock and periods that are signed on time, a live read ends within this time."""
 
@@ -59,8 +63,11 @@ class FreshReader:
     Each `verify_document` takes a document and the keyword `period`.
     """
 
-    def __init__(self, pool: OperatorPool, clock: DeviceClock) -> None:
-        self._pool, self._clock = pool, clock
+    def __init__(
+        self, pool: OperatorPool, clock: DeviceClock, prove_time_ms: Callable[[int], int]
+    ) -> None:
+        """`prove_time_ms` takes a deadline, and returns the time of a block with a new nonce."""
+        self._pool, self._clock, self._prove_time_ms = pool, clock, prove_time_ms
         self._floor = TimeFloor(pool, clock.get_time_ms)
         self.known_period = 0
         self._known_period_lock = Lock()
@@ -108,6 +115,8 @@ class FreshReader:
         if after is None:
             device_ms, later_ms = self._clock.get_time_ms(), self._get_later_time_ms()
             lead_ms = self._floor.check_lead(self._pool.timeout_s - (time.monotonic() - started_at))
+            if (proved_period := self._prove_period_of_fast_clock(lead_ms)) is not None:
+                return self.read_proof(route, verify_document, max(proved_period, min_period))
             floor_ms = device_ms + lead_ms + self._floor.delay_ms
             timestamp_ms = max(later_ms, floor_ms) + MAX_CLOCK_LEAD_MS
         else:
@@ -128,6 +137,14 @@ class FreshReader:
             max(lead_ms, 0),
             time.monotonic() - started_at,
         )
+
+    def _prove_period_of_fast_clock(self, lead_ms: int) -> int | None:
+        """That block follows every acknowledged one, whatever any clock says."""
+        if -(lead_ms + self._floor.delay_ms) > _MAX_AWAITED_LEAD_MS:
+            with suppress(UnavailableError):
+                deadline_ms = self._pool.compute_deadline_ms(_NONCE_TIMEOUT_S)
+                return get_period(self._prove_time_ms(deadline_ms))
+        return None
 
     def _check_known_period(self) -> int:
         """Returns the newest known period, unless the registry has since reset its time."""

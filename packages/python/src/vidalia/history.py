@@ -82,14 +82,24 @@ def _map_indexes(run_item: Callable[[int], T], count: int) -> list[T]:
         return list(executor.map(run_item, range(count)))
 
 
+@dataclass
+class LookupOutage:
+    """Is shared by the chunks of one call, of which each would otherwise add its own timeout."""
+
+    error: UnavailableError | None = None
+    """Set once no lookup of a chunk has had an answer."""
+
+
 class RequestFinder:
     def __init__(self, pool: OperatorPool, verifier: Verifier) -> None:
         self._pool, self._verifier = pool, verifier
 
     def find_requests(
-        self, requests: Sequence[tuple[bytes, int | None]]
+        self, requests: Sequence[tuple[bytes, int | None]], outage: LookupOutage | None = None
     ) -> list[RequestLookup | UnavailableError]:
         """Looks up pairs of a request id and its expiry, all within one timeout."""
+        if outage and outage.error:
+            return [outage.error] * len(requests)
         started_at_ms, timeout_ms = get_monotonic_ms(), 1_000 * self._pool.timeout_s
         first_deadline_ms = started_at_ms + int(_ACKNOWLEDGMENT_TIME_SHARE * timeout_ms)
         # All acknowledgments come first, so that no undecidable search delays one.
@@ -98,12 +108,16 @@ class RequestFinder:
             len(requests),
         )
         deadline_ms = started_at_ms + int(timeout_ms)
-        return _map_indexes(
+        lookups = _map_indexes(
             lambda index: (
                 acknowledged[index] or self._search_history(*requests[index], deadline_ms)
             ),
             len(requests),
         )
+        errors = [lookup for lookup in lookups if isinstance(lookup, UnavailableError)]
+        if outage and errors and len(errors) == len(lookups):
+            outage.error = errors[0]
+        return lookups
 
     def _find_acknowledgment(self, request_id: bytes, deadline_ms: int) -> RequestLookup | None:
         def accept_response(response: object, _: Call) -> RequestLookup:

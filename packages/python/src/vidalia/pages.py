@@ -21,18 +21,24 @@ def split_into_chunks(items: Sequence[T], size: int) -> list[Sequence[T]]:
 
 
 def map_pages(
-    pages: Iterable[T], run_page: Callable[[T], list[U]], window_pages: int = _INITIAL_WINDOW_PAGES
+    pages: Iterable[T],
+    run_page: Callable[[T], list[U]],
+    window_pages: int = _INITIAL_WINDOW_PAGES,
+    get_time_s: Callable[[], float] | None = None,
 ) -> list[U]:
     """Returns the concatenated results of `run_page`. No further page starts after an error.
 
-    It takes a page from `pages` only when that page can start.
+    It takes a page from `pages` only when that page can start. `get_time_s` replaces the clock that
+    measures the duration of a page.
     """
     if isinstance(pages, list) and len(pages) == 1:
         return run_page(pages[0])
 
+    read_clock = get_time_s or time.monotonic
+
     def measure_page(page: T) -> tuple[list[U], float]:
-        started_at = time.monotonic()
-        return run_page(page), time.monotonic() - started_at
+        started_at = read_clock()
+        return run_page(page), read_clock() - started_at
 
     futures: list[Future[tuple[list[U], float]]] = []
     running: set[Future[tuple[list[U], float]]] = set()

@@ -18,7 +18,7 @@ use vidalia_types::{
         TitleQuery,
     },
     signed_answer::AgesResponse,
-    signed_history::{CommitteeProof, SignedHistory},
+    signed_history::{CommitteeProof, CommitteeQuery, SignedHistory},
 };
 use vidalia_verify::{
     BatchProof, BlockProof, PortfolioListing, ProvedBatchRequest, ProvedBatchResponse,
@@ -220,7 +220,6 @@ fn add_state_proof_routes(document: &mut Document) {
         .with_response::<ProofsResponse>(200, "One proof for each receipt, in order")
         .with_binary_format();
     document.add_route("GET /v1/accounts/{id}/portfolio", "listPortfolio", "The proved counts of an account at the end of the previous period, and the unproved ids of those receipts").with_path::<AccountId>().with_description("With a cursor it returns a page of ids, and otherwise all of at most 500,000.").with_query::<IdCursor>().with_query::<ProofQuery>().with_response::<PortfolioListing>(200, "With batch proofs of the ids, a portfolio proof");
-    document.add_route("GET /v1/committee/proof", "getCommitteeProof", "A proof of the first governance leaf, which has the members, under the latest checkpoint").with_response::<CommitteeProof>(200, "A proof");
 }
 
 fn add_block_proof_routes(document: &mut Document) {
@@ -358,6 +357,14 @@ fn add_site_lookup_routes(document: &mut Document) {
 }
 
 fn add_history_routes(document: &mut Document) {
+    document
+        .add_route(
+            "GET /v1/committee/proof",
+            "getCommitteeProof",
+            "A proof of a governance leaf with the members, under the latest checkpoint",
+        )
+        .with_query::<CommitteeQuery>()
+        .with_response::<CommitteeProof>(200, "A proof");
     document
         .add_route(
             "GET /v1/requests/{id}/proof",

@@ -1,7 +1,8 @@
 //! Block proofs beside an operator that lies: under load, on an idle registry and after a declared loss.
 
-use vidalia_simulator::{ApiForgery, run_scenario};
-use vidalia_types::BlockRecord;
+use vidalia_replica::{BlockSelector, ReadError};
+use vidalia_simulator::{ApiForgery, Delivery, run_scenario};
+use vidalia_types::{BlockRecord, Channel, Now};
 use vidalia_verify::BlockProof;
 
 use super::*;
@@ -45,6 +46,44 @@ fn read_receipt(
 
 fn get_version(proof: &BlockProof) -> u32 {
     proof.find_holding(RECEIPT).unwrap().receipt.version
+}
+
+#[test]
+fn refuse_block_reads_at_once_while_the_operator_lags() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let mut cluster = Cluster::open(&scenario)?;
+    commit_transfer(&mut cluster, 1)?;
+    let start_read = |cluster: &Cluster, operator, height| {
+        let now = Now {
+            monotonic_ms: 0,
+            unix_ms: cluster.get_unix_ms(),
+        };
+        let frontend = cluster.get_frontend(OperatorId(operator)).unwrap();
+        (frontend.start_block_read(now, vec![RECEIPT], BlockSelector::MinHeight(height))).map(drop)
+    };
+    // Operator 3 learns each commit, but gets no batch to execute.
+    cluster.set_filter(|envelope| match envelope.message.get_channel() {
+        Channel::Lane | Channel::Bulk if envelope.to == OperatorId(3) => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    let height = commit_transfer(&mut cluster, 2)?.height;
+    cluster.run_for(1_000)?;
+    let result = start_read(&cluster, 3, height);
+    assert!(matches!(result, Err(ReadError::Lagging)), "{result:?}");
+    start_read(&cluster, 0, height).unwrap();
+    cluster.set_filter(|_| Delivery::Deliver);
+    cluster.run_for(4_000)?;
+    start_read(&cluster, 3, height).unwrap();
+
+    // Without any message, it knows only that its last block is old.
+    cluster.set_filter(|envelope| match envelope.to {
+        OperatorId(3) => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    cluster.run_for(2_200)?;
+    let result = start_read(&cluster, 3, vidalia_types::Height(u64::MAX));
+    assert!(matches!(result, Err(ReadError::NotReady)), "{result:?}");
+    Ok(())
 }
 
 #[test]

@@ -31,7 +31,7 @@ _PENDING_CODES = ("not_signed", "internal")
 _LOCAL_CODES = ("period_expired", "disabled")
 """Refusals of a period, history or an index that other operators may still keep."""
 _MAX_POLL_INTERVAL_MS = 1_000
-_HOLDER_WAIT_MS = 1_000
+_HOLDER_WAIT_MS = 4_000
 """Wait for the other operators after a quorum lacks history that one of them could prove."""
 
 
@@ -201,12 +201,30 @@ class _Refusals:
         return None
 
 
+class TransferClock:
+    """The total time for which any large response has been arriving."""
+
+    def __init__(self) -> None:
+        self._total_s = self._end_s = 0.0
+        self._lock = Lock()
+
+    def record_transfer(self, head_at_s: float) -> None:
+        with self._lock:
+            start_s, self._end_s = max(head_at_s, self._end_s), time.monotonic()
+            self._total_s += self._end_s - start_s
+
+    def get_time_s(self) -> float:
+        return self._total_s
+
+
 class _Calls:
     """The calls of one exchange. `lock` guards the pool of `attempts`."""
 
-    def __init__(self, attempts: Attempts, lock: Lock, transport: Transport) -> None:
+    def __init__(
+        self, attempts: Attempts, lock: Lock, transport: Transport, transfer_clock: TransferClock
+    ) -> None:
         self._attempts, self._lock, self._transport = attempts, lock, transport
-        self._end = Event()
+        self._end, self._transfer_clock = Event(), transfer_clock
         self.responses: SimpleQueue[tuple[int, Call, object]] = SimpleQueue()
 
     def update_policy(self, method: Callable[..., T], *arguments: object) -> T:
@@ -228,7 +246,15 @@ class _Calls:
         body: object,
         exchange: Exchange[T],
     ) -> None:
+        head_at_s = 0.0
+
+        def record_transfer() -> None:
+            self._transfer_clock.record_transfer(head_at_s)
+            self.update_policy(Attempts.record_transfer, operator)
+
         def record_head() -> None:
+            nonlocal head_at_s
+            head_at_s = time.monotonic()
             self.update_policy(Attempts.record_head, operator)
             if exchange.record_head:
                 exchange.record_head(api_url)
@@ -243,7 +269,7 @@ class _Calls:
                 path,
                 payload,
                 record_head,
-                lambda: self.update_policy(Attempts.record_transfer, operator),
+                record_transfer,
                 self._end,
             )
             received_at_s = time.monotonic()
@@ -275,6 +301,7 @@ class FailoverDriver:
         self._pool_lock, self._succeeded_at_ms = Lock(), 0
         self._permits = {traffic: Semaphore(_MAX_EXCHANGES) for traffic in get_args(Traffic)}
         self._transport = Transport(record_date, mirror_urls)
+        self.transfer_clock = TransferClock()
         self.agreement_count = self._pool.agreement_count
         """The least number of these operators that includes an honest one, if all are members."""
         self.quorum = len(api_urls) + 1 - self.agreement_count
@@ -310,7 +337,9 @@ class FailoverDriver:
             exchange.period,
             prefers_mirrors=exchange.prefers_mirrors,
         )
-        calls = _Calls(Attempts(self._pool, plan), self._pool_lock, self._transport)
+        calls = _Calls(
+            Attempts(self._pool, plan), self._pool_lock, self._transport, self.transfer_clock
+        )
         with self._permits[exchange.traffic]:
             # The wait for a permit counts toward the timeout only while no exchange succeeds.
             deadline_ms = max(ready_at_ms, self._succeeded_at_ms) + int(1_000 * timeout_s)
