@@ -238,6 +238,14 @@ def test_change_and_remove_passphrase_of_recorded_file(user: User) -> None:
         assert "not in this file" in user.run_local(*change, status=2)["error"]
 
 
+def test_delete_plain_copy_that_killed_command_has_left(user: User) -> None:
+    for name in ("key", ".tmpOther"):
+        user.run_local("keygen", "--output", name)
+    shutil.copy(user.directory / "key", user.directory / ".tmpsTxqNP")
+    user.run_local("passphrase", "set", "--key", "key", VIDALIA_NEW_PASSPHRASE=PASSPHRASE)
+    assert sorted(path.name for path in user.directory.iterdir()) == [".tmpOther", "key"]
+
+
 def test_prompt_for_passphrase_without_echo(user: User) -> None:
     generation, line = "keygen --output key --encrypt", f"{PASSPHRASE}\n"
     status, screen = user.answer_prompts(generation, [line, "typo\n"])
@@ -342,6 +350,20 @@ def test_send_nothing_without_valid_signature(user: User) -> None:
     # A daemon keeps the streams open beyond the timeout.
     user.set_fault("os.fork() or os.execlp('sleep', 'sleep', '8')")
     user.run_remote(*transfer)
+
+
+def test_kill_descendants_of_signer_after_timeout(user: User) -> None:
+    user.link_signer("key", RECORDING_SIGNER, "--signer-timeout-seconds", 5)
+    user.adopt_key(16, "key")
+    # Each descendant inherits the pipe, so its reader sees the end only after all have ended.
+    os.mkfifo(user.directory / "pipe")
+    reader = os.open(user.directory / "pipe", os.O_RDONLY | os.O_NONBLOCK)
+    user.set_fault("os.system('(echo started; setsid sleep 30; true) >pipe & wait')")
+    result = user.run_remote("transfer", "--key", "key", "--receipt", 16, "--to", 42, status=4)
+    assert ("within 5 s" in result["error"], os.read(reader, 100)) == (True, b"started\n")
+    assert select.select([reader], [], [], 10)[0] == [reader]
+    assert os.read(reader, 100) == b""
+    os.close(reader)
 
 
 def test_transfer_file_with_slow_signer_that_then_refuses(user: User) -> None:

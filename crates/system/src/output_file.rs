@@ -16,6 +16,8 @@ pub const PRIVATE_MODE: u32 = 0o600;
 /// The limit of Linux for one path.
 const MAX_SYMBOLIC_LINKS: usize = 40;
 
+const TEMPORARY_PREFIX: &str = ".tmp";
+
 /// Fails if the nonempty regular file at its argument must not be replaced.
 pub type ReplacementCheck<'a> = &'a dyn Fn(&Path) -> io::Result<()>;
 
@@ -54,6 +56,25 @@ fn check_target(target: &Path, check_replacement: ReplacementCheck) -> io::Resul
     }
 }
 
+/// Returns the temporary files beside the target of `path`. A process that was killed before
+/// `commit_file` leaves one.
+pub fn list_temporary_files(path: &Path) -> io::Result<Vec<PathBuf>> {
+    let (target, mut paths) = (resolve_links(path)?, Vec::new());
+    for entry in fs::read_dir(target.with_file_name("."))? {
+        let entry = entry?;
+        let name = entry.file_name();
+        if name
+            .as_encoded_bytes()
+            .starts_with(TEMPORARY_PREFIX.as_bytes())
+            && Some(&*name) != target.file_name()
+            && entry.file_type()?.is_file()
+        {
+            paths.push(entry.path());
+        }
+    }
+    Ok(paths)
+}
+
 impl<'a> OutputFile<'a> {
     /// Fails if `path` cannot be written or fails `check_replacement`, and changes nothing. The new
     /// file has at most `mode` and the mode of the file that it replaces. A device, a pipe or a
@@ -71,6 +92,7 @@ impl<'a> OutputFile<'a> {
                 let mode = existing.map_or(mode, |metadata| mode & metadata.permissions().mode());
                 let directory = target.with_file_name(".");
                 let file = (tempfile::Builder::new().permissions(Permissions::from_mode(mode)))
+                    .prefix(TEMPORARY_PREFIX)
                     .tempfile_in(&directory)?;
                 Some((file, File::open(directory)?))
             }

@@ -7,7 +7,7 @@ use vidalia_client::{Client, ProofTarget, RequestSigner, SubmitError, UnsignedRe
 use vidalia_crypto::SigningKey;
 use vidalia_system::{
     files::FileError,
-    output_file::{OutputFile, PRIVATE_MODE},
+    output_file::{OutputFile, PRIVATE_MODE, list_temporary_files},
 };
 use vidalia_types::{AccountId, INHERITED_LOCKS_KEY, Operation, PublicKey};
 use vidalia_verify::check_account_keys;
@@ -169,9 +169,16 @@ fn replace_key_source(
 
 /// Sets or changes the passphrase of the file at `path`. After a crash, it has the old or the new one.
 pub fn set_passphrase(path: &Path, read_secret: SecretReader) -> Result<KeyReport> {
-    replace_key_source(path, read_secret, |key| {
+    let report = replace_key_source(path, read_secret, |key| {
         encrypt_key(path, &key, read_secret)
-    })
+    })?;
+    // A killed command may have left the seed there, without this passphrase.
+    for copy in list_temporary_files(path).map_err(|cause| FileError::new(path, cause))? {
+        if StoredKey::load_file(&copy).is_ok_and(|key| key.public_key == report.public_key) {
+            std::fs::remove_file(&copy).map_err(|cause| FileError::new(&copy, cause))?;
+        }
+    }
+    Ok(report)
 }
 
 pub fn remove_passphrase(path: &Path, read_secret: SecretReader) -> Result<KeyReport> {

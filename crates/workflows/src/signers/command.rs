@@ -22,7 +22,7 @@ use vidalia_client::{
 use vidalia_system::secret_variables::SECRET_VARIABLES;
 use vidalia_types::{PublicKey, Signature};
 
-use super::description::describe_request;
+use super::{description::describe_request, process_tree::ProcessTree};
 
 /// Most bytes that are kept of each output stream.
 const MAX_OUTPUT_BYTES: u64 = 4096;
@@ -58,7 +58,7 @@ async fn read_output(
 
 impl CommandKey {
     /// Returns the exit status, the standard output and the standard error. Dropping the future
-    /// kills the process.
+    /// kills the process and its descendants.
     async fn run_program(&self, input: String) -> io::Result<(ExitStatus, String, String)> {
         let mut command = Command::new(match self.program.contains('/') {
             true => self.working_directory.join(&self.program),
@@ -67,13 +67,13 @@ impl CommandKey {
         for name in SECRET_VARIABLES {
             command.env_remove(name);
         }
-        let mut child = (command.args(&self.arguments))
+        let child = (command.args(&self.arguments))
             .current_dir(&self.working_directory)
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .stderr(Stdio::piped())
-            .kill_on_drop(true)
             .spawn()?;
+        let ProcessTree(child) = &mut ProcessTree(child);
         let mut stdin = child.stdin.take().expect("the stream is piped");
         let write_input = async move {
             match stdin.write_all(input.as_bytes()).await {

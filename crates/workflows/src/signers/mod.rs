@@ -3,6 +3,7 @@
 mod command;
 mod description;
 mod encrypted_seed;
+mod process_tree;
 mod token;
 
 use std::path::Path;
