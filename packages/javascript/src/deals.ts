@@ -44,6 +44,7 @@ const DEAL_FILE_VERSION = 1;
 const MAX_STEP_COUNT = 255;
 const MAX_INTERVAL_MS = 7n * 86_400_000n + 60_000n;
 const MAX_LEG_SIGNATURES = 4;
+const MAX_REFERENCE_BYTES = 128;
 
 const DEAL = defineStruct({
   valid_from_ms: U64,
@@ -145,6 +146,9 @@ function checkDealForm({ valid_from_ms, deadline_ms, locking_accounts, legs }: D
       "governance" in operation ? decodeLegExtension(operation.governance) : operation;
     if (!allowedNames.includes(Object.keys(content ?? {}).join()))
       throwMalformed("deal.legs", `only the operations ${allowedNames.join(", ")}`);
+    const reference = content && "reference" in content ? content.reference : "";
+    if (utf8ToBytes(reference).length > MAX_REFERENCE_BYTES)
+      throwMalformed("deal.legs", `a reference of at most ${MAX_REFERENCE_BYTES} bytes`);
   }
 }
 

@@ -10,6 +10,7 @@ use vidalia_cli::{
 };
 use vidalia_types::{AccountId, PublicKey};
 use vidalia_workflows::{
+    WorkflowError,
     account_keys::{
         self, KeyReport, OtherKey, RecoveryKeyChange, TokenKeyOrigin, link_command_key,
         link_token_key, plan_key_replacement, read_key_report,
@@ -209,11 +210,25 @@ pub fn print_key(report: &KeyReport, output: Output) -> ExitStatus {
     ExitStatus::Success
 }
 
-/// Returns the public key that `argument` is in hex, or else that of the key file at that path.
-pub fn read_public_key(argument: &Path) -> anyhow::Result<PublicKey> {
+/// Returns the public key that `argument` is in hex, or else the key and the account of the file at
+/// that path.
+fn read_key_argument(argument: &Path) -> anyhow::Result<(PublicKey, Option<AccountId>)> {
     match argument.to_str().and_then(|text| text.parse().ok()) {
-        Some(public_key) => Ok(public_key),
-        None => Ok(StoredKey::load_file(argument)?.public_key),
+        Some(public_key) => Ok((public_key, None)),
+        None => Ok(StoredKey::load_file(argument).map(|key| (key.public_key, key.account))?),
+    }
+}
+
+pub fn read_public_key(argument: &Path) -> anyhow::Result<PublicKey> {
+    Ok(read_key_argument(argument)?.0)
+}
+
+/// Like [`read_public_key`], but refuses the key file of another account than `account`, whose owner
+/// would then control both.
+pub fn read_new_public_key(argument: &Path, account: AccountId) -> anyhow::Result<PublicKey> {
+    match read_key_argument(argument)? {
+        (_, Some(other)) if other != account => Err(WorkflowError::BoundKey(other).into()),
+        (public_key, _) => Ok(public_key),
     }
 }
 

@@ -63,13 +63,25 @@ async fn hold_only_with_two_appointed_officers_until_the_dismissal() {
         workspace.check_read("title --receipt 7", 0)["changes"][0]["reference"],
         "L-17"
     );
+    workspace.check_command("keygen --output heir", 0);
     for act in [
         "void --receipt 7",
         "lift --receipt 7",
         "cancel-rekey --account 7",
-        "rekey --account 0 --new-key clerk",
+        "rekey --account 0 --new-key heir",
+        // This point has a small order, so anyone can sign for it.
+        &format!("rekey --account 7 --new-key {}", "00".repeat(32)),
+        &format!(
+            "rekey --account 7 --new-key heir --recovery-key {}",
+            "00".repeat(32)
+        ),
     ] {
         workspace.check_read(&format!("registrar {act} --order order --output other"), 1);
+    }
+    // The file `clerk` is a key of the registrar's own account.
+    for keys in ["--new-key clerk", "--new-key heir --recovery-key clerk"] {
+        let draft = format!("registrar rekey --account 7 {keys} --order order --output other");
+        workspace.check_read(&draft, 2);
     }
     workspace.check_read("registrar hold --receipt 7 --order order --output other", 0);
     workspace.check_write(9, "deal sign other", 1);

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures_util::future::try_join_all;
 use serde::Serialize;
 use vidalia_client::{Client, ProofTarget};
+use vidalia_crypto::is_valid_account_key;
 use vidalia_types::{
     AccountId, Act, Appointment, Hash, LEDGER_ACCOUNT, Leg, Operation, Outcome, Receipt, ReceiptId,
     ReceiptStatus, RegistrarAction, StateSummary,
@@ -49,7 +50,7 @@ impl Trial<'_> {
             .ok_or(Outcome::UnknownAccount)
     }
 
-    /// It checks no quota and no new key.
+    /// It checks no quota, and does not refuse the published keys of test registries.
     fn apply_act(&mut self, Act { order, action }: Act) -> Result<ActReview, Outcome> {
         let mut review = ActReview {
             order,
@@ -84,8 +85,15 @@ impl Trial<'_> {
             {
                 return Err(Outcome::InvalidOperation);
             }
-            RegistrarAction::Rekey { account, .. } => {
+            RegistrarAction::Rekey {
+                account,
+                key,
+                recovery_key,
+            } => {
                 self.check_account(account)?;
+                if !recovery_key.iter().chain([&key]).all(is_valid_account_key) {
+                    return Err(Outcome::InvalidKey);
+                }
                 self.rekeys.insert(account, true);
                 review.delay_ms = delay_ms;
             }

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use vidalia_crypto::verify_signature;
 use vidalia_system::files::{FileError, read_json, write_checked_json};
 use vidalia_types::{
-    Deal, LegSignature, MAX_APPROVALS, REQUEST_NAMESPACE, RegistryId, SignedDeal,
-    compute_request_id, encode,
+    Deal, Extension, LegSignature, MAX_APPROVALS, MAX_REFERENCE_BYTES, REQUEST_NAMESPACE,
+    RegistryId, SignedDeal, compute_request_id, encode,
 };
 
 const DEAL_FILE_VERSION: u8 = 1;
@@ -66,6 +66,16 @@ impl DealFile {
             ));
         }
         self.deal.check_form().map_err(|error| error.to_string())?;
+        for operation in self.deal.legs.iter().flat_map(|leg| &leg.operations) {
+            if let Some(Extension::Reference(text)) = Extension::from_operation(operation)
+                && text.len() > MAX_REFERENCE_BYTES
+            {
+                return Err(format!(
+                    "expected a reference of at most {MAX_REFERENCE_BYTES} bytes, got {}",
+                    text.len()
+                ));
+            }
+        }
         let signatures = &self.signatures;
         let get_order = |entry: &LegSignature| (entry.leg_index, entry.key);
         let mut groups = signatures.chunk_by(|left, right| left.leg_index == right.leg_index);

@@ -22,7 +22,7 @@ use super::{
 };
 use crate::commands::{
     documents::text::{Describe, format_time},
-    keys::read_public_key,
+    keys::read_new_public_key,
     registry::RegistryArguments,
 };
 
@@ -139,10 +139,12 @@ impl ReceiptArguments {
 
 impl RekeyArguments {
     fn build_actions(self) -> Result<(OrderArguments, Vec<RegistrarAction>)> {
+        let account = self.account.account;
+        let read_key = |argument| read_new_public_key(argument, account);
         let action = RegistrarAction::Rekey {
-            account: self.account.account,
-            key: read_public_key(&self.new_key)?,
-            recovery_key: (self.recovery_key.as_deref().map(read_public_key)).transpose()?,
+            account,
+            key: read_key(&self.new_key)?,
+            recovery_key: (self.recovery_key.as_deref().map(read_key)).transpose()?,
         };
         Ok((self.account.order, vec![action]))
     }
