@@ -10,7 +10,7 @@ from programs import install_npm_package, run_command
 
 
 @pytest.mark.skipif("VIDALIA_SKIP_BROWSER" in os.environ, reason="needs Chromium")
-@pytest.mark.parametrize("suite", ["day", "faults", "orders", "outage"])
+@pytest.mark.parametrize("suite", ["day", "faults", "orders", "outage", "warehouses"])
 def test_use_the_wallet(tmp_path: Path, monkeypatch: pytest.MonkeyPatch, suite: str) -> None:
     install_npm_package("web", tmp_path)
     with start_devnet(tmp_path) as devnet:

@@ -7,7 +7,7 @@ export {
   MAX_BLOCK_AGE_MS,
 } from "./block-proof.js";
 export type { BlockOptions, ProvedWrite, VerifiedBlockProof } from "./block-reader.js";
-export { type Change, listChanges } from "./changes.js";
+export { type Change, getFirstCursor, listChanges } from "./changes.js";
 export { Client, type ClientOptions, type SubmitResult } from "./client.js";
 export type { JsonInput } from "./codec.js";
 export {

@@ -297,9 +297,19 @@ async function checkQuery(client: Client, query: Query, file?: ProofFile): Promi
   };
 }
 
+function offerStanding(client: Client, view: View): View {
+  const receipt = view.title?.receipt.id;
+  if (receipt === undefined) return view;
+  const fetchStanding = async () => {
+    const batch = await client.fetchBatchProof([receipt]).catch(() => undefined);
+    return batch && buildReceiptDownload(batch, receipt);
+  };
+  return { ...view, fetchStanding };
+}
+
 export async function checkProof(client: Client, query: Query, file?: ProofFile): Promise<View> {
   try {
-    const view = await checkQuery(client, query, file);
+    const view = offerStanding(client, await checkQuery(client, query, file));
     return file ? { ...view, laterView: fetchCurrentStanding(client, view) } : view;
   } catch (error) {
     const { atMs } = query;

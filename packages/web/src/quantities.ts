@@ -52,7 +52,7 @@ export function selectDisplayUnit({ commodity, issuedUnit, unit }: Grain): strin
   return bushels.find((name) => findUnitAmount(name, commodity)) ?? (unit === "gram" ? "kg" : "lb");
 }
 
-function groupDigits(text: string): string {
+export function groupDigits(text: string): string {
   return text.replace(/^\d+/, (digits) => BigInt(digits).toLocaleString("en-US"));
 }
 
@@ -103,6 +103,13 @@ export function parseDecimal(input: string, writtenUnit: string): string {
   if (!/[1-9]/.test(whole + fraction) || fraction.length > maxDecimals) {
     throw new RangeError(
       `Enter an amount above zero with at most ${maxDecimals} decimals after a point, such as 1,200.5.`,
+    );
+  }
+  // Where commas and points are swapped, these are a truckload, and would be wrong by a factor of 1,000.
+  const [, start, separator, end] = /^([1-9]\d{0,2})([.,])(\d{3})$/.exec(input.trim()) ?? [];
+  if (separator && separator === { kg: ".", t: "," }[writtenUnit]) {
+    throw new RangeError(
+      `This amount has two readings. Enter ${start}${end} for thousands, or ${separator === "." ? "0" : ""}${start}.${end} for decimals.`,
     );
   }
   return `${BigInt(whole)}.${fraction}`.replace(/\.0*$|(?<=\.\d*[1-9])0+$/, "");

@@ -5,7 +5,7 @@ import { MAX_CHECKPOINT_AGE_MS, formatJson } from "vidalia-client";
 import { type Row, type Verdict, formatAge, formatTime } from "./descriptions.js";
 import { createElement, getElement, saveFile, setText } from "./dom.js";
 import { getCurrentTimeMs } from "./time.js";
-import type { View } from "./views.js";
+import type { Download, View } from "./views.js";
 
 /** A longer table takes a phone many seconds to lay out. */
 const MAX_TABLE_ROWS = 5_000;
@@ -73,10 +73,19 @@ function showTable(table: string[][]): void {
   window.onafterprint = () => renderTable(table, MAX_TABLE_ROWS);
 }
 
-async function saveProof({ download, fetchDownload }: View): Promise<void> {
-  const { proof, fileName, note } = (await fetchDownload?.()) ?? download;
+function saveDownload({ proof, fileName, note }: Download): void {
   saveFile(`${fileName}.json`, formatJson(proof));
   setText("download-note", note ? `${fileName}.json ${note}` : "");
+}
+
+async function saveProof({ download, fetchDownload }: View): Promise<void> {
+  saveDownload((await fetchDownload?.()) ?? download);
+}
+
+async function saveStanding({ fetchStanding }: View): Promise<void> {
+  const download = await fetchStanding?.();
+  if (download) saveDownload(download);
+  else setText("download-note", "No operator has proved the standing. Try again.");
 }
 
 /** Shows a verified proof, and withdraws the verdict when the proof stops being current. */
@@ -108,5 +117,7 @@ export function showView(view: View, groupKey: string): void {
   getElement("terms").replaceChildren(...createRows(view.terms ?? []));
   setText("download-note", "");
   getElement("download").onclick = () => void saveProof(view);
+  getElement("download-standing").hidden = !view.fetchStanding;
+  getElement("download-standing").onclick = () => void saveStanding(view);
   revealResult(true);
 }

@@ -69,6 +69,8 @@ export interface View {
   readonly laterView?: Promise<View | undefined>;
   /** Returns a better file than `download`, if there is one. */
   readonly fetchDownload?: () => Promise<Download | undefined>;
+  /** Returns a second file, with the warehouse's standing, which a title cannot hold. */
+  readonly fetchStanding?: () => Promise<Download | undefined>;
 }
 
 const NO_STANDING_NOTE =
@@ -182,7 +184,7 @@ export function buildTitleView(title: Title, site: ProvedSite, question: Questio
     download: {
       proof,
       fileName: `title-${receipt.id}-period-${checkpoint.period}`,
-      note: NO_STANDING_NOTE,
+      note: "does not prove the warehouse’s standing. Save that too, as a second file.",
     },
   };
 }

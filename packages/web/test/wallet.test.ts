@@ -113,12 +113,13 @@ test("derive a fixed key from a recovery code, and detect each wrong character",
 });
 
 test("refuse an enrolment code that is damaged or of another registry", () => {
-  const expected = { key: "ab".repeat(32), recovery_key: "cd".repeat(32) };
+  const expected = { keys: { key: "ab".repeat(32), recovery_key: "cd".repeat(32) }, height: 75n };
   const code = keys.formatEnrolmentCode(expected, "01");
   const link = `https://wallet.example/#${code.slice(0, 50)}\n${code.slice(50)}`;
   assert.deepEqual(keys.parseEnrolmentCode(link, "01"), expected);
   assert.throws(() => keys.parseEnrolmentCode(code, "02"), /another registry/);
   assert.throws(() => keys.parseEnrolmentCode(code.replace("ab", "ac"), "01"), /damaged/);
+  assert.throws(() => keys.parseEnrolmentCode(code.replace(".75.", ".76."), "01"), /damaged/);
   assert.throws(() => keys.parseEnrolmentCode(code.slice(0, -1), "01"), /not a whole/);
 });
 
@@ -146,6 +147,16 @@ test("read typed amounts, and refuse those with two readings", () => {
     "1.2.3",
   ])
     assert.throws(() => parseDecimal(text, "bu"), RangeError, text);
+  assert.throws(() => parseDecimal("25.401", "kg"), /25401 for thousands, or 025.401 for/);
+  assert.throws(() => parseDecimal("25,401", "t"), /25401 for thousands, or 25.401 for/);
+  for (const [text, unit, expected] of [
+    ["25,401", "kg", "25401"],
+    ["025.401", "kg", "25.401"],
+    ["0.500", "kg", "0.5"],
+    ["25.401", "t", "25.401"],
+    ["1,500.0", "t", "1500"],
+  ] as const)
+    assert.equal(parseDecimal(text, unit), expected);
 });
 
 test("show grain in bushels, whatever its stored unit", () => {

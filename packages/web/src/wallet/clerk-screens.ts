@@ -3,12 +3,18 @@
 import { formatAccountId, getCommodityName } from "vidalia-client";
 
 import { createElement } from "../dom.js";
-import { formatGrain, formatWeight, parseDecimal } from "../quantities.js";
+import { formatGrain, formatWeight, groupDigits, parseDecimal } from "../quantities.js";
 import { findIssuedReceipts } from "../receipt-numbers.js";
+import { findEnrolledAccount } from "./enrolments.js";
 import { type BoundWallet, type Wallet, recordRequest, resolveRequest } from "./journal.js";
-import { parseEnrolmentCode } from "./keys.js";
+import { type Enrolment, parseEnrolmentCode } from "./keys.js";
 import { createQrCode } from "./qr-codes.js";
-import { createProofNote, createReceiptCard, submitIntent } from "./request-screens.js";
+import {
+  createAccountCard,
+  createProofNote,
+  createReceiptCard,
+  submitIntent,
+} from "./request-screens.js";
 import { createAccountInput, createInputScanner } from "./setup-screens.js";
 import type { Identity } from "./store.js";
 import {
@@ -87,20 +93,43 @@ export function showClerkHome({ identity }: BoundWallet): void {
   );
 }
 
+async function openAccount(wallet: BoundWallet, enrolment: Enrolment): Promise<void> {
+  const search = await findEnrolledAccount(wallet.ledger, wallet.signer.account, enrolment);
+  // With the time 0, a code that this device has used before leads to its first request.
+  const intent = {
+    summary: "New account",
+    operations: [{ open_account: enrolment.keys }],
+    reviewedAtMs: search.isComplete ? search.timeMs : 0n,
+  };
+  if (search.account !== undefined) {
+    const banner = ui.createBanner(
+      "neutral",
+      "This farmer has an account",
+      "No second one was opened.",
+    );
+    ui.showScreen("Repeated enrolment", "", banner, createAccountCard(search.account));
+  } else if (search.isComplete) await submitIntent(wallet, intent);
+  else {
+    const advice =
+      "The wallet cannot tell whether another device has opened an account for it. Ask the farmer whether he was given a number.";
+    ui.showScreen(
+      "Open an account",
+      "",
+      ui.createBanner("warning", "This code is old", advice),
+      ui.createConfirmation("He has none: open it", () => submitIntent(wallet, intent)),
+    );
+  }
+}
+
 export function showAccountOpening(wallet: BoundWallet, code: string): void {
   const input = ui.createInput({ value: code && `enrol/${code}` });
   const reviewCode = () => {
-    const keys = parseEnrolmentCode(input.value, wallet.ledger.client.registry.group_public_key);
-    // With the time 0, a code that this device has used before leads to its first account.
-    const intent = {
-      summary: "New account",
-      operations: [{ open_account: keys }],
-      reviewedAtMs: 0n,
-    };
+    const groupKey = wallet.ledger.client.registry.group_public_key;
+    const enrolment = parseEnrolmentCode(input.value, groupKey);
     ui.showReview(
       "Open an account for this farmer?",
       ui.createText("The code is valid. The account will have only the farmer’s own keys."),
-      ui.createConfirmation("Open the account", () => submitIntent(wallet, intent)),
+      ui.createConfirmation("Open the account", () => openAccount(wallet, enrolment)),
     );
   };
   ui.showScreen(
@@ -175,6 +204,7 @@ async function reviewTicket(wallet: BoundWallet, ticket: Ticket): Promise<void> 
       ui.createFacts([
         ["Ticket number", ticket.number],
         ["Grade", ticket.grade],
+        ["Net amount", `${groupDigits(ticket.amount)} ${ticket.unit}`],
         ["Exact weight", formatWeight(grain)],
         ["Date", ticket.date],
       ]),

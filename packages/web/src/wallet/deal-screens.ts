@@ -15,15 +15,21 @@ import {
   signDeal,
 } from "vidalia-client";
 
-import { getReceiptNumber, listTerms } from "../descriptions.js";
+import { type Row, getReceiptNumber, listTerms } from "../descriptions.js";
 import { createElement, readFile, saveFile } from "../dom.js";
 import { formatGrain, formatWeight } from "../quantities.js";
-import { type Effect, findTarget, listSteps } from "./deal-effects.js";
+import { type Effect, findTarget, listSteps, resolvePart } from "./deal-effects.js";
 import { type DealReview, mergeSignatures, reviewDeal } from "./deal-review.js";
 import type { BoundWallet } from "./journal.js";
 import { createProofNote, createReceiptCard, submitIntent } from "./request-screens.js";
 import * as ui from "./ui.js";
-import { describeOutcome, formatLedgerTime, formatWho, getGrain } from "./wording.js";
+import {
+  describeOutcome,
+  formatHolding,
+  formatLedgerTime,
+  formatWho,
+  getGrain,
+} from "./wording.js";
 
 /** Fits a deal of the largest request, in indented JSON. */
 const MAX_FILE_BYTES = 256 * 1024;
@@ -55,7 +61,8 @@ export async function showDeals(wallet: BoundWallet): Promise<void> {
   const rows = files.map(({ deal }) => {
     const others = new Set(deal.legs.map(({ account }) => account));
     others.delete(wallet.signer.account);
-    const title = `With ${[...others].map(formatAccountId).join(", ") || "nobody else"}`;
+    const title =
+      others.size > 0 ? `With ${[...others].map(formatAccountId).join(", ")}` : "Only you sign";
     const deadline = ui.createNote(`Deadline ${formatLedgerTime(deal.deadline_ms)}`);
     return ui.createLink(`deal/${computeDealId(deal)}`, "row", ui.createStrong(title), deadline);
   });
@@ -150,7 +157,35 @@ function describeExtra(operation: Operation, who: string): ui.Content {
   return ui.createFacts([["Loan reference", extension.reference]]);
 }
 
-function createConditions({ file: { deal }, standings }: DealReview, ownAccount: number) {
+/** Effects are net changes. They omit a lock or a new pledge of a receipt that ends as it began. */
+function listCommitments({ file: { deal }, holdings }: DealReview, ownAccount: number): Row[] {
+  const operations = deal.legs.flatMap((leg) => (leg.account === ownAccount ? leg.operations : []));
+  const lenders = operations
+    .map((operation) => resolvePart(operation).operation)
+    .flatMap((operation) => ("pledge" in operation ? operation.pledge.to : []));
+  return holdings.flatMap((holding) => {
+    const { id, holder, pledgee } = holding.receipt;
+    const [name, rows] = [`${formatHolding(holding)}, registry id ${id}`, new Array<Row>()];
+    const isNamed = operations.some((operation) => findTarget(operation)?.id === id);
+    if (
+      isNamed &&
+      deal.locking_accounts.includes(ownAccount) &&
+      [holder, pledgee].includes(ownAccount)
+    )
+      rows.push(["You lock", name]);
+    if (isNamed && holder === ownAccount && pledgee !== null && lenders.includes(pledgee)) {
+      const lender = formatAccountId(pledgee);
+      rows.push([
+        "Pledge replaced",
+        `${name}. Your new pledge to ${lender} may secure another loan.`,
+      ]);
+    }
+    return rows;
+  });
+}
+
+function createConditions(review: DealReview, ownAccount: number) {
+  const [{ deal }, { standings }] = [review.file, review];
   const signerNames = [...standings.keys()].filter((account) => account !== ownAccount);
   const isLocking = deal.locking_accounts.includes(ownAccount);
   const commitment = isLocking
@@ -161,6 +196,7 @@ function createConditions({ file: { deal }, standings }: DealReview, ownAccount:
     ui.createFacts([
       ["Deadline", formatLedgerTime(deal.deadline_ms)],
       ["Others who must sign", signerNames.map(formatAccountId).join(", ") || "Nobody"],
+      ...listCommitments(review, ownAccount),
     ]),
     ...listSteps(deal).map(
       ({ operation, account }) =>

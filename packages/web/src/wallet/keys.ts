@@ -20,6 +20,12 @@ export interface AccountKeys {
   readonly recovery_key: string;
 }
 
+export interface Enrolment {
+  readonly keys: AccountKeys;
+  /** The height of a block from before the keys existed, so their account is opened after it. */
+  readonly height: bigint;
+}
+
 export async function generateDeviceKey(): Promise<DeviceKey> {
   const pair = await crypto.subtle.generateKey("Ed25519", false, ["sign", "verify"]).catch(() => {
     throw new Error("This browser is too old for the wallet’s key (Ed25519). Update it.");
@@ -56,17 +62,19 @@ export function deriveRecoveryKey(code: string, account = 0): AccountKey {
 }
 
 /** Its check digits cover `groupKey`, so a clerk of another registry cannot use it. */
-export function formatEnrolmentCode({ key, recovery_key }: AccountKeys, groupKey: string): string {
-  const check = bytesToHex(sha256(utf8ToBytes(groupKey + key + recovery_key))).slice(0, 8);
-  return `enrol/${key}.${recovery_key}.${check}`;
+export function formatEnrolmentCode({ keys, height }: Enrolment, groupKey: string): string {
+  const content = `${keys.key}.${keys.recovery_key}.${height}`;
+  return `enrol/${content}.${bytesToHex(sha256(utf8ToBytes(groupKey + content))).slice(0, 8)}`;
 }
 
 /** Parses an enrolment code, or a link that ends in one. */
-export function parseEnrolmentCode(text: string, groupKey: string): AccountKeys {
-  const match = /enrol\/([0-9a-f]{64})\.([0-9a-f]{64})\.[0-9a-f]{8}/.exec(text.replace(/\s/g, ""));
-  if (!match) throw new RangeError("This is not a whole enrolment code of a farmer’s wallet.");
-  const keys = { key: match[1] ?? "", recovery_key: match[2] ?? "" };
-  if (formatEnrolmentCode(keys, groupKey) !== match[0])
+export function parseEnrolmentCode(text: string, groupKey: string): Enrolment {
+  const pattern = /enrol\/([0-9a-f]{64})\.([0-9a-f]{64})\.(\d{1,13})\.[0-9a-f]{8}/;
+  const [code, key = "", recovery_key = "", height = ""] =
+    pattern.exec(text.replace(/\s/g, "")) ?? [];
+  if (!code) throw new RangeError("This is not a whole enrolment code of a farmer’s wallet.");
+  const enrolment = { keys: { key, recovery_key }, height: BigInt(height) };
+  if (formatEnrolmentCode(enrolment, groupKey) !== code)
     throw new RangeError("This enrolment code is damaged, or is for another registry.");
-  return keys;
+  return enrolment;
 }

@@ -41,6 +41,13 @@ export function createReceiptCard(holding: Holding, { identity }: Wallet): HTMLE
   );
 }
 
+export function createAccountCard(account: number): HTMLElement {
+  const name = formatAccountId(account);
+  const advice = "The farmer now scans or types this number in his wallet, which checks it.";
+  const number = ui.createStyled("p", "figure", name);
+  return ui.createCard(number, createQrCode(name, "the new account"), ui.createText(advice));
+}
+
 export function createProofNote({ timestamp_ms }: { timestamp_ms: bigint }): HTMLElement {
   const time = formatLedgerTime(timestamp_ms);
   return ui.createNote(`This device checked the registry’s proof of these facts, as of ${time}.`);
@@ -66,13 +73,8 @@ async function listAffectedReceipts({ store }: Wallet, entry: RequestEntry): Pro
 
 async function proveKeys(wallet: Wallet, entry: RequestEntry): Promise<ui.Content[] | undefined> {
   const [operation] = entry.operations;
-  if (operation && "open_account" in operation && entry.state === "committed") {
-    const account = (entry.acknowledgment as Acknowledgment).result.first_account;
-    const name = formatAccountId(account);
-    const advice = "The farmer now scans or types this number in his wallet, which checks it.";
-    const number = ui.createStyled("p", "figure", name);
-    return [ui.createCard(number, createQrCode(name, "the new account"), ui.createText(advice))];
-  }
+  if (operation && "open_account" in operation && entry.state === "committed")
+    return [createAccountCard((entry.acknowledgment as Acknowledgment).result.first_account)];
   const { account, publicKey } = wallet.identity ?? {};
   if (!operation || !("rotate_key" in operation) || account === undefined) return undefined;
   const { key, recoveryKey, state } = await wallet.ledger.proveAccount(account);
@@ -96,7 +98,17 @@ async function proveFacts(wallet: Wallet, entry: RequestEntry): Promise<ui.Conte
   return [...holdings.map((holding) => createReceiptCard(holding, wallet)), createProofNote(state)];
 }
 
-function createOutcomeBanner({ state, acknowledgment, timeMs, refusalCode }: RequestEntry) {
+/** An issue and a new account name no receipt, so no facts follow an unknown outcome. */
+function describeNextStep({ operations: [operation] }: RequestEntry): string {
+  if (operation && "issue" in operation)
+    return "Enter the ticket again with the same number, which is never issued twice.";
+  return operation && "open_account" in operation
+    ? "Ask the farmer to tap “Start over”, and scan his new code."
+    : "Check the facts below and your list of grain before you repeat it.";
+}
+
+function createOutcomeBanner(entry: RequestEntry) {
+  const { state, acknowledgment, timeMs, refusalCode } = entry;
   const title = STATE_TEXTS[state];
   if (state === "committed") {
     const text = `The registry recorded it on ${formatLedgerTime(timeMs)}.`;
@@ -106,7 +118,7 @@ function createOutcomeBanner({ state, acknowledgment, timeMs, refusalCode }: Req
     const text =
       state === "pending"
         ? "The registry has not answered, so this may or may not have happened. Do not repeat it elsewhere. The wallet keeps asking, also after you close it and come back, and it cannot happen twice."
-        : "The request has expired, and no operator proves whether it happened before that. Check the facts below before you repeat it.";
+        : `The request has expired, and no operator proves whether it happened before that. ${describeNextStep(entry)}`;
     return ui.createBanner("warning", title, text);
   }
   const cause = acknowledgment

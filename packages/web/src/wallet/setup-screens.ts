@@ -30,9 +30,12 @@ export function createInputScanner(input: HTMLInputElement, isComplete = false):
   });
 }
 
-export function showWelcome({ store }: Wallet): void {
+export function showWelcome({ ledger, store }: Wallet): void {
   const createWallet = async (role: Identity["role"]) => {
-    const recovery = role === "farmer" && { recoveryCode: generateRecoveryCode() };
+    const recovery = role === "farmer" && {
+      recoveryCode: generateRecoveryCode(),
+      enrolmentHeight: (await ledger.proveState()).state.height,
+    };
     await store.writeIdentity({ ...(await generateDeviceKey()), role, ...recovery }, undefined);
     ui.openRoute("");
   };
@@ -60,14 +63,16 @@ async function bindAccount({ ledger, store }: Wallet, identity: Identity, accoun
   if (recoveryKey !== deriveRecoveryKey(identity.recoveryCode ?? "").publicKey)
     throw refuse("it does not have your recovery key, so somebody else could take it over");
   if (authority) throw refuse("somebody else has used it, and left settings or locks on it");
-  await store.writeIdentity({ ...identity, account }, identity);
+  const { privateKey, publicKey, role, recoveryCode } = identity;
+  await store.writeIdentity({ privateKey, publicKey, role, recoveryCode, account }, identity);
   ui.openRoute("");
 }
 
 export function showEnrolment(wallet: Wallet, identity: Identity): void {
   const recovery_key = deriveRecoveryKey(identity.recoveryCode ?? "").publicKey;
   const groupKey = wallet.ledger.client.registry.group_public_key;
-  const code = formatEnrolmentCode({ key: identity.publicKey, recovery_key }, groupKey);
+  const keys = { key: identity.publicKey, recovery_key };
+  const code = formatEnrolmentCode({ keys, height: identity.enrolmentHeight ?? 0n }, groupKey);
   const link = `${location.origin}${location.pathname}#${code}`;
   const input = createAccountInput();
   ui.showScreen(

@@ -256,6 +256,32 @@ async function releasePartAndWithdraw(): Promise<void> {
   await waitForText(page, /This deal is completed/);
 }
 
+async function reviewDealsWithoutNetChange(): Promise<void> {
+  const {
+    page,
+    account,
+    ids: [free, pledged],
+  } = await live.enrolFarmer(2);
+  const legs = [`${account}: transfer ${free} 42`, `42: transfer ${free} ${account}`];
+  await openDeal(page, await draftDeal(`--lock=${account}`, ...legs));
+  await waitForText(
+    page,
+    new RegExp(`You lock 1,000 bu of corn, registry id ${free} `),
+    "deal-lock",
+  );
+  await page.goto(`${live.WALLET_URL}#pledge/${pledged}`);
+  await fillFields(page, { "Lender’s account": "ACC-11-65" });
+  await tapControl(page, "Review");
+  await tapControl(page, "Confirm");
+  await waitForText(page, /✓ Done/);
+  await openDeal(
+    page,
+    await draftDeal(`11: release ${pledged}`, `${account}: pledge ${pledged} 11`),
+  );
+  const expected = `Pledge replaced 1,000 bu of corn, registry id ${pledged}. Your new pledge to ACC-11-65`;
+  assert.doesNotMatch(await waitForText(page, new RegExp(expected), "deal-pledge"), /You lock/);
+}
+
 async function issueTicketsOnce(): Promise<void> {
   const [first, second] = await Promise.all([
     live.enrolClerk(),
@@ -295,5 +321,6 @@ void describe("wallet", { concurrency: true }, () => {
   test("recover on a new phone, and replace the sheet", recoverAccount);
   test("lock and complete a sale against payment", sellAgainstPayment);
   test("withdraw from a swap, and pledge a part in a deal", releasePartAndWithdraw);
+  test("name a lock and a new pledge that change no owner", reviewDealsWithoutNetChange);
   test("issue a repeated ticket once, also from two devices", issueTicketsOnce);
 });

@@ -62,6 +62,23 @@ async function expireUnsentRequest(): Promise<void> {
   await waitForText(page, SOLD);
 }
 
+/** To the wallet, this equals a history that every operator has pruned. */
+async function continueAfterUnknownOutcome(): Promise<void> {
+  const { page, ids } = await live.enrolFarmer(1);
+  const [context, sent] = [page.context(), live.watchRequests(page.context())];
+  await reviewSale(page, ids[0], "100");
+  await context.route(/\/v1\/requests\//, (route) => editAnswer(route, () => undefined));
+  await tapControl(page, "Confirm");
+  await waitForText(page, /Outcome not known The request has expired.*Split into new receipts/);
+  await tapControl(page, "Finish");
+  await waitForText(page, /Corn 900 bu/);
+  await context.unrouteAll({ behavior: "ignoreErrors" });
+  await tapControl(page, "Activity");
+  await tapControl(page, /Sale of 100 bu.*Outcome not known/);
+  await waitForText(page, SOLD);
+  assert.equal(sent.size, 1);
+}
+
 async function confirmRepeatedly(): Promise<void> {
   const { page, ids } = await live.enrolFarmer(1);
   const [context, sent] = [page.context(), live.watchRequests(page.context())];
@@ -186,6 +203,7 @@ async function sellWithWrongClock(errorMs: number): Promise<void> {
 void describe("wallet under faults", { concurrency: true }, () => {
   test("resolve a lost answer in a new tab, and send nothing else meanwhile", resolveLostAnswer);
   test("report a request that never arrived only after its expiry", expireUnsentRequest);
+  test("continue after an outcome that nobody proves", continueAfterUnknownOutcome);
   test("send one request for double taps in three tabs", confirmRepeatedly);
   test("send no request that the disk has not stored", sendNothingUnstored);
   test("ignore replayed and altered answers", ignoreLies);

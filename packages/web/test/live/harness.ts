@@ -83,6 +83,14 @@ export async function runCommand(account: number | undefined, ...words: string[]
   return runProgram(...words, ...key, `--registry=${REGISTRY_FILE}`);
 }
 
+/** Proposes the change in `words`, and approves it with a quorum of operators. */
+export async function approveChange(...words: string[]): Promise<void> {
+  for (const [index, verb] of ["propose", "approve", "approve"].entries()) {
+    const config = `--config=${operators[index]?.config_file}`;
+    words = [(await runProgram("governance", verb, config, ...words)).id as string];
+  }
+}
+
 export async function openVerificationPage(): Promise<Page> {
   const path = createPath(".html");
   await writeFile(path, renderPage(await bundlePage("verification"), registryText));

@@ -1,7 +1,10 @@
 /** Both pages under orders of the registrar. */
 
 import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
 import { test } from "node:test";
+
+import { formatAccountId, listHoldings } from "vidalia-client";
 
 import { fillForm, readResult } from "../browser.js";
 import * as live from "./harness.js";
@@ -17,11 +20,8 @@ async function appointRegistrar(): Promise<string[]> {
     keys.push((await runProgram("keygen", `--output=${path}`)).public_key as string);
     await runCommand(REGISTRAR, "delegate", "add", `--delegate-key=${path}`, "--operations=order");
   }
-  let words = ["registrar", `--account=${REGISTRAR}`, `--keys=${keys.join()}`, "--delay=1d"];
-  for (const [index, verb] of ["propose", "approve", "approve"].entries()) {
-    const config = `--config=${live.operators[index]?.config_file}`;
-    words = [(await runProgram("governance", verb, config, ...words)).id as string];
-  }
+  const appointment = [`--account=${REGISTRAR}`, `--keys=${keys.join()}`, "--delay=1d"];
+  await live.approveChange("registrar", ...appointment);
   return keys;
 }
 
@@ -34,7 +34,7 @@ async function commitAct(...words: string[]): Promise<void> {
 }
 
 test("show holds, notices and a pending replacement of keys", async () => {
-  const [{ page, account, ids }, keys, verification] = await Promise.all([
+  const [{ page, account, code, ids }, keys, verification] = await Promise.all([
     live.enrolFarmer(2),
     appointRegistrar(),
     live.openVerificationPage(),
@@ -67,9 +67,38 @@ test("show holds, notices and a pending replacement of keys", async () => {
     /transfer notice.*The registrar, order abababab….*due /,
     "page-hold",
   );
+  const [download] = await Promise.all([
+    verification.waitForEvent("download"),
+    tapControl(verification, "Save the warehouse’s standing"),
+  ]);
+  const saved = await readFile(await download.path(), "utf8");
+  const [holding] = listHoldings(live.client.verifier.verifyBatchProof(saved, [unseenId]));
+  assert.equal(holding?.site.limits.is_active, true);
   await holdAct;
   await tapControl(page, "Refresh");
   await waitForText(page, /Corn 1,000 bu.*Until the registrar lifts the hold.*passes to ACC-42-69/);
   await page.goto(`${live.WALLET_URL}#sell/${ids[0]}`);
   await waitForText(page, /cannot change this receipt now. On hold/);
+
+  // A new phone has seen neither receipt.
+  const phone = await live.openPhone();
+  await tapControl(phone, "I have a recovery sheet");
+  await live.fillFields(phone, {
+    "Account number": formatAccountId(account),
+    "Recovery code": code,
+  });
+  await tapControl(phone, "Check the code");
+  await tapControl(phone, "Move my account");
+  await waitForText(phone, /✓ Done/);
+  await tapControl(phone, "Finish");
+  const incomplete = await waitForText(phone, /Corn 1,000 bu.*may lack grain on hold/, "holds");
+  assert.doesNotMatch(incomplete, /On hold by order/);
+  await tapControl(phone, "Search all holds");
+  await waitForText(
+    phone,
+    /Until the registrar lifts.*passes to ACC-42-69.*were searched/,
+    "holds-all",
+  );
+  await tapControl(phone, "Refresh");
+  await waitForText(phone, /Until the registrar lifts.*passes to ACC-42-69.*may lack/);
 });
