@@ -67,3 +67,8 @@ built two JSON trees of each document; it now skips them if the text equals its 
 The 64 s for which operators keep a state are now the limit. The packages spend 40 s of CPU time on those 499,000, and neither profile has a peak.
 
 A page of holdings without a period waited for a block that is dated 500 ms ahead. Only the first page needs that: it took 627 ms, and the next two 1.4 and 3.0 ms.
+
+## A rule of execution for five clerks (not built)
+
+The ledger could assign the serial if it knew that no ticket since the clerk's check has the same number. That needs a committed list of each site's last 64 number hashes, and an
+operation that names its hash and the checked serial. Every verifier of history takes the serial from the request today, and would change too.

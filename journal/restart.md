@@ -48,3 +48,26 @@ Applying the log costs about 0.25 us of wall time a transfer on 2 cores, which i
 ## Under load
 
 One of four operators at 30,000 transfers a second, killed just before a snapshot was due, signed again after 10.2 s and 19.8 s of CPU time: 7.7 s of loading, 0.2 s of replay and 1.8 s of catch-up. It had all 32 cores, at a load average of 70. This was one run.
+
+## At 800 million receipts
+
+`scripts/measure-restart` on an idle Zen 3 machine without AVX-512: 2 cores, 11.25 million logged transfers, a snapshot outside the page cache. Seconds, three runs:
+
+| | Reading | The log | Hashing | Until consensus starts | Until signing |
+|---|---|---|---|---|---|
+| 80 million, release 0.2.0 | 1.8 to 1.9 | 2.1 to 2.3 | 7.9 to 8.0 | 12.2 to 12.6 | 13.0 to 13.4 |
+| 80 million | 1.2 to 1.3 | 2.5 to 2.9 | 3.4 to 3.6 | 7.7 to 8.1 | 8.5 |
+| 800 million, 80 million active | 3.0 to 3.2 | 3.0 to 3.3 | 4.9 to 5.1 | 11.4 to 12.1 | 12.2 |
+
+The last column of the new build is one run. In the other two, the witness rightly refused the older copy that the script had restored; the script now gives each run its own.
+
+**Roofline.** At 800 million the trees take about 390 million SHA-256 blocks, or 3.9 s on 2 cores at 20 ns. The rest is mostly page faults for 6.3 GiB and one TLB miss for each logged transfer.
+
+| Change, at 800 million and 7.7 million transfers, on a busy machine | CPU seconds, one run each |
+|---|---|
+| Before | 38.3 for a whole operator |
+| [Interleaved hashing](interleaved-hashing.md) | 26.2 for the ledger |
+| The terms tree read in place beside the receipts; no list for a single operation; no branch on a sibling's side; one population count for a page | 23.0, not separated |
+
+Going below 10 s would need the roots of unchanged pages in the snapshot, which only a checksum would then protect. That was not built. Memory that a virtual machine has returned to
+its host adds up to 3.5 s of CPU time for each GB.

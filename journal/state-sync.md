@@ -117,3 +117,6 @@ at the gap, as before; the vote log survives, as after any other corrupt state.
 
 The cost is the one that was rejected on paper: live blocks share the link and the cores with the terms. At 30,000 transfers a second they
 take about 50 Mbit/s, so below about 220 Mbit/s the whole rebuild needs over 1.3 times the time of its own bytes, by calculation.
+
+One run of `measure recovery wipe@2000` with four operators, 20 million receipts, 444 bytes of terms and 30,000 transfers a second, at a load average of up to 130:
+the operator had loaded the snapshot and completed its vote log 3.7 s after its start, and had all 9.5 GB after 49.4 s, which is 1.23 times the link's time. It was not limited to 2 cores.

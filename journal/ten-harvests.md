@@ -102,5 +102,38 @@ misses 20 s on these cores.
 
 ### Not built
 
-- Voting before the terms and retired receipts of a rebuild have arrived. It changes a rule of voting.
+- Voting before the retired receipts of a rebuild have arrived: their hashes could hide active ones. [Terms follow later](state-sync.md#voting-before-the-terms).
 - A lagging operator fetches whole changed chunks, although it has their retired receipts.
+
+## Figures with interleaved hashing
+
+An idle Zen 3 machine without AVX-512; 2 cores for each process, no terms, 2 million accounts, and 80 million active of the 800 million. Ranges of three runs.
+Release 0.2.0 at 800 million is extrapolated from its 400 million, which took 20 GB, and from its 80 million.
+
+| | 8 million | 0.2.0 | 80 million | 0.2.0 | 800 million | 0.2.0, extrapolated |
+|---|---|---|---|---|---|---|
+| Ledger with holdings, GiB | 1.19 | 1.17 | 4.30 | 4.28 | 6.73 to 6.79 | 37 |
+| Uniform transfer with holdings, us | 1.6 to 1.8 | 2.5 to 2.6 | 2.0 to 2.4 | 3.6 to 3.9 | 2.3 to 2.9 | |
+| Loading from memory-backed files, s | 1.05 to 1.26 | 1.64 to 1.71 | 4.8 to 5.2 | 9.0 to 9.2 | 8.4 to 9.8 | 90 |
+| Snapshot that extends a file, MB | 112 | | 115 | | 137 | 26,000 |
+| Proof of a uniform receipt, us | 23 to 25 | 36 to 37 | 33 to 37 | 44 to 48 | 62 to 108 | |
+| 100 receipts from a serial, us | 83 to 92 | 12 to 13 | 82 to 90 | 12 to 13 | 417 to 466 | |
+
+In a later series, the first loading of each size took 1.9, 9.2 and 14.6 s. A lookup by serial scans half a chunk, which is the price of the small site index.
+The tree alone, on one core at 80 million with blocks of 3,000, made 909,000 to 957,000 updates a second, against 458,000 to 464,000. With the level that the
+holdings index displaces freed, it was 712,000 to 805,000 against 352,000 to 360,000.
+
+**A whole operator at 800 million** peaked at 7.05 GiB in 150 s at 30,000 writes a second with `cpu_count = 2` and one snapshot, and at 7.86 GiB at 75,000 a second with 12 cores and no
+snapshot. The second leaves a machine of 8 GiB nothing for its kernel. A tenth of the writes were on scattered old receipts. At 75,000 a second, one operator's p99 to a
+block proof was 296 ms, and 283 ms at 80 million. No disk of 3,000 operations a second was at hand; execution reads no file, and none of 150 samples found one in `retired/` open.
+
+**QMDB**, the engine of its paper (LayerZero-Labs/qmdb at 9d00cf7), with its own `speed` driver and blocks of 100,000, once, on 4 cores of a shared machine at load averages of 45 to 82:
+
+| Entries | Resident, GiB | Files, GiB | Uniform updates a second |
+|---|---|---|---|
+| 8 million, on disk | 0.91 | 1.7 | 133,000 |
+| 80 million, in memory-backed files | 2.2 | 17.3 | 143,000 |
+| 800 million, extrapolated | 15 | 173 | |
+
+That rate says little, because it is built for 64 cores and an array of SSDs and got under 4 contended ones. Its memory is half of ours at 80 million, and by extrapolation twice ours at
+800 million: it indexes every key, and reads each update's entry from the disk.
