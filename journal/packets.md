@@ -33,6 +33,9 @@ In the next series the median machine still spent 1.1 of 2.2 busy cores outside 
 32 of a key that every ledger holds, and 43 of length and body, of which about 17 differ from its neighbor. The driver packs a broadcast batch and restores it before the core sees it,
 so signatures, the log and the simulator are unchanged. The simulator therefore overstates a lane's bytes by 60%.
 
+An independent test on real processes found that an owner omitted keys at heights before its own snapshot, so peers had to fetch those batches. It now names no earlier height.
+A receiver that has just loaded a snapshot can still lack such a key for 128 blocks, and then fetches the batch.
+
 | Which key an omission means | Verdict |
 |---|---|
 | The receiver's current one | Rejected on paper. One account that rotates its key in every block and writes to every lane would make all operators fetch all batches. |

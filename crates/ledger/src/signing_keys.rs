@@ -8,6 +8,7 @@ use vidalia_types::{AccountId, Height, PublicKey};
 pub const KEY_HISTORY_BLOCKS: u64 = 512;
 
 pub struct SigningKeys {
+    first_height: Height,
     height: Height,
     keys: Vec<PublicKey>,
     /// The key of an account before the block at a height.
@@ -20,11 +21,17 @@ impl SigningKeys {
     /// `keys` are those of the accounts 0, 1, ... after the block at `height`.
     pub fn new(height: Height, keys: Vec<PublicKey>) -> Self {
         Self {
+            first_height: height,
             height,
             keys,
             replaced_keys: BTreeMap::new(),
             account_counts: VecDeque::new(),
         }
+    }
+
+    /// Returns the height of the state that was loaded. Earlier keys are unknown.
+    pub fn get_first_height(&self) -> Height {
+        self.first_height
     }
 
     pub fn get_height(&self) -> Height {

@@ -73,7 +73,8 @@ fn apply_difference(entries: &mut &[u8], body: &mut [u8]) -> Option<()> {
 impl PackedBatch {
     /// Returns `None` if the payload of `batch` is malformed.
     pub fn pack_batch(batch: &Batch, keys: &SigningKeys) -> Option<Self> {
-        let key_height = Height(keys.get_height().0.saturating_sub(KEY_AGE_BLOCKS));
+        let key_height =
+            Height(keys.get_height().0.saturating_sub(KEY_AGE_BLOCKS)).max(keys.get_first_height());
         let (mut entries, mut previous) = (Vec::with_capacity(batch.payload.len()), &[][..]);
         for request in split_payload(&batch.payload) {
             let request = RawRequest::parse(request.ok()?).ok()?;
@@ -291,6 +292,19 @@ mod tests {
             let packed = PackedBatch::pack_batch(&batch, &keys).unwrap();
             assert_eq!(packed.unpack_batch(&keys).is_ok(), expected);
         }
+    }
+
+    #[test]
+    fn restore_batch_of_an_owner_that_has_just_loaded_a_snapshot() {
+        let rotated = build_key(0, 1);
+        let mut keys = SigningKeys::new(Height(0), vec![build_key(0, 0)]);
+        keys.record_block(Height(190), 1, [(AccountId(0), rotated)].into_iter());
+        keys.record_block(Height(200), 1, std::iter::empty());
+        let request = draw_transfer(&mut StdRng::seed_from_u64(5), 0, rotated);
+        let batch = build_batch([request].into_iter());
+        let owner_keys = SigningKeys::new(Height(200), vec![rotated]);
+        let packed = PackedBatch::pack_batch(&batch, &owner_keys).unwrap();
+        assert_eq!(packed.unpack_batch(&keys), Ok(batch));
     }
 
     /// Otherwise one account could make every operator fetch every batch.
