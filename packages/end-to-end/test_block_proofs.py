@@ -91,7 +91,6 @@ def test_read_block_proofs_in_every_way_in_javascript(
     assert actual == [[BANK, BANK], 1_000, "RejectedError", "unknown_receipt"]
 
 
-@pytest.mark.parametrize(("receipt", "clock_error_ms"), [(813, -YEAR_MS), (814, 0), (815, YEAR_MS)])
 def test_prove_live_checkpoint_with_a_fast_clock(
     devnet: Devnet, applications: dict[str, Application]
 ) -> None:
@@ -109,6 +108,7 @@ def test_prove_live_checkpoint_with_a_fast_clock(
     assert applications["javascript"].run_source(source).strip() == "1"
 
 
+@pytest.mark.parametrize(("receipt", "clock_error_ms"), [(813, -YEAR_MS), (814, 0), (815, YEAR_MS)])
 def test_see_release_although_all_but_one_operator_replay_the_pledge(
     devnet: Devnet, receipt: int, clock_error_ms: int
 ) -> None:
