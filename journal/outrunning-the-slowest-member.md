@@ -54,3 +54,23 @@ only from 8 s after the onset, and only where an honest machine is too slow for 
 
 The next attempt should let an honest member send its share of a period that is already signed, so that an absent share is evidence, and bound a faulty leader's rate in the
 voting rule. Both need a model check.
+
+## Second attempt: a pacer that follows checkpoints
+
+The objection to checkpoints was their slow feedback. We first built a window on the bytes without a *block* signature, which arrives several times a second. It changed nothing:
+the faulty members of `slow-signer` and of 9008 sign blocks, and withhold only their shares of periods. So only checkpoints are evidence.
+
+`CheckpointPacer` measures the wait from an operator's own execution of a period to its checkpoint, so a slow leader does not count. It limits blocks to the signed rate times a factor that brings
+this wait to 1.2 s. Voters enforce the same with 1.6 s. No report enters, and the voting rule only delays votes, which the model check of safety already allows at any time.
+
+| Variant | Greatest lag, with an honest leader | With a faulty one |
+|---|---|---|
+| The highest of three signed rates, after two long waits | 3.7 s (1 seed) | 5.6 s from 8 s after the onset |
+| The last rate while the wait grows | 3.5 to 4.2 s (3 seeds) | 4.1 to 4.7 s |
+| **The limit starts with the first long wait** | 2.3 to 3.0 s (6 seeds) | 2.8 to 3.4 s |
+| The same with unpaced rounds, which came at the same time | 2.8 to 3.7 s (3 seeds) | 3.4 to 3.8 s |
+
+Those lags are all at the onset. The rate then drops for one or two periods, and settles near the 18,000 requests a second of that member with lags below 2 s. A faulty leader is replaced, because it ignores the limit. Taking the wait of the oldest period that
+a checkpoint covers was wrong: one stall of 2.5 s then cut the rate to a quarter after it had ended.
+
+**Left open.** The first periods of a sudden overload are late, and more so if a backlog floods in: nothing limits a registry whose checkpoints have been quick.

@@ -1,4 +1,7 @@
 //! Increases the leader timeout while view after view fails.
+//!
+//! A sign that the cause has ended starts a *trial*: some views with the configured timeout. Faulty
+//! members can give such signs too, so each trial is shorter, and one that fails leaves the backoff as it was.
 
 use std::collections::BTreeSet;
 
@@ -22,15 +25,23 @@ pub(crate) struct Backoff {
     returned_members: BTreeSet<usize>,
     /// Whether most round trips have been long under an increased timeout since then.
     has_seen_slow_majority: bool,
-    /// Set from such a return or such round trips until it restores the timeout.
-    is_reset_pending: bool,
+    /// Set from such a return or such round trips until a trial starts.
+    is_trial_pending: bool,
+    trial_count: u32,
+    /// The views that may still fail in the current trial.
+    trial_view_count: u32,
     is_network_slow: bool,
 }
 
 impl Backoff {
     /// Returns the leader timeout, which doubles with every second failure beyond the free ones.
     pub fn get_timeout_ms(&self, timing: &Timing) -> u64 {
-        timing.timeout_ms << self.failure_count.saturating_sub(FREE_FAILURES).div_ceil(2)
+        let exponent = self.failure_count.saturating_sub(FREE_FAILURES).div_ceil(2);
+        timing.timeout_ms << (u32::from(self.is_increased()) * exponent)
+    }
+
+    fn is_increased(&self) -> bool {
+        self.failure_count > FREE_FAILURES && self.trial_view_count == 0
     }
 
     /// Returns the failed views after which the timeout grows no further.
@@ -48,7 +59,10 @@ impl Backoff {
         let count = self
             .failure_count
             .max(u32::from(self.is_network_slow) * FREE_FAILURES);
-        self.failure_count = self.get_max_failures().min(count + 1);
+        match self.trial_view_count.checked_sub(1) {
+            Some(view_count) => self.trial_view_count = view_count,
+            None => self.failure_count = self.get_max_failures().min(count + 1),
+        }
         self.fast_commit_count = 0;
         self.next_decay_ms = now_ms + timing.backoff_decay_ms.max(4 * self.get_timeout_ms(timing));
     }
@@ -65,32 +79,33 @@ impl Backoff {
         }
     }
 
-    /// Requests a reset if `member` returns after `absence_ms` without messages or without echoes: views
+    /// Requests a trial if `member` returns after `absence_ms` without messages or without echoes: views
     /// may have failed for lack of its vote, not for a slow network. Each member can cause that only once.
     pub fn record_contact(&mut self, timing: &Timing, member: usize, absence_ms: u64) {
         if absence_ms >= timing.min_absence_ms
-            && self.failure_count > FREE_FAILURES
+            && self.is_increased()
             && self.returned_members.insert(member)
         {
-            self.is_reset_pending = true;
+            self.is_trial_pending = true;
         }
     }
 
-    /// Requests a reset if `round_trip_ms` to most members is long. Once it is short to a quorum again, a
+    /// Requests a trial if `round_trip_ms` to most members is long. Once it is short to a quorum again, a
     /// faulty leader gives no commits that would restore the timeout. This happens only once.
     pub fn record_majority_round_trip(&mut self, timing: &Timing, round_trip_ms: u64) {
-        if round_trip_ms > timing.round_trip_ms.end && self.failure_count > FREE_FAILURES {
-            self.is_reset_pending |= !std::mem::replace(&mut self.has_seen_slow_majority, true);
+        if round_trip_ms > timing.round_trip_ms.end && self.is_increased() {
+            self.is_trial_pending |= !std::mem::replace(&mut self.has_seen_slow_majority, true);
         }
     }
 
-    /// Performs a pending reset if the configured timeout suffices for `round_trip_ms` to a quorum.
+    /// Starts a pending trial if the configured timeout suffices for `round_trip_ms` to a quorum.
     /// Faulty members cannot prevent that once all honest ones are reachable.
     pub fn record_round_trip(&mut self, timing: &Timing, round_trip_ms: u64) {
         self.is_network_slow = round_trip_ms > timing.round_trip_ms.end;
         self.failure_count = self.failure_count.min(self.get_max_failures());
-        if self.is_reset_pending && !self.is_network_slow {
-            (self.failure_count, self.is_reset_pending) = (0, false);
+        if self.is_trial_pending && !self.is_network_slow {
+            (self.trial_count, self.is_trial_pending) = (self.trial_count + 1, false);
+            self.trial_view_count = (FREE_FAILURES + 1).div_ceil(self.trial_count.pow(2));
         }
     }
 }

@@ -1,5 +1,7 @@
 //! Cases with at most `f` faulty members in which a period is signed late, or not at all.
 
+use std::ops::Range;
+
 use vidalia_consensus::Body;
 use vidalia_replica::Message;
 use vidalia_simulator::{
@@ -54,16 +56,29 @@ fn sign_on_time_with_half_of_the_cpu_time_that_the_load_needs() {
     }
 }
 
-#[test]
-fn sign_on_time_in_every_seed_with_half_of_the_cpu_time() {
-    for seed in 43..53 {
+fn check_overload_with_half_of_the_cpu_time(seeds: Range<u64>) {
+    for seed in seeds {
         for name in ["overload-frozen", "overload"] {
             let report = run_case(name, 7, |test| {
                 (test.seed, test.hardware.cpu_millicores) = (seed, 300)
             });
-            assert!(report.compute_max_lag_ms(..) <= MAX_CHECKPOINT_LAG_MS);
+            assert!(
+                report.compute_max_lag_ms(..) <= MAX_CHECKPOINT_LAG_MS,
+                "known issue: a sudden overload makes a period late: {report}"
+            );
         }
     }
+}
+
+#[test]
+fn sign_on_time_in_ten_seeds_with_half_of_the_cpu_time() {
+    check_overload_with_half_of_the_cpu_time(43..53);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a sudden overload makes a period late")]
+fn sign_on_time_in_every_seed_with_half_of_the_cpu_time() {
+    check_overload_with_half_of_the_cpu_time(0..400);
 }
 
 #[test]

@@ -159,15 +159,17 @@ fn sign_on_time_and_keep_the_rate_under_overload() {
 
 #[test]
 #[should_panic(expected = "known issue: a compound scenario on a lossy network is slow")]
-fn prove_within_three_seconds_in_degraded_scenario_41015() {
-    let mut test = LoadTest::find_case("scenario", 25).unwrap();
-    test.seed = 41_015;
-    let report = run_load_test(&test).unwrap_or_else(|error| panic!("{error}"));
-    let proof_ms = report.compute_block_proof_ms(.., 99);
-    assert!(
-        proof_ms <= 3_000,
-        "known issue: a compound scenario on a lossy network is slow: {proof_ms} ms"
-    );
+fn prove_within_three_seconds_in_every_degraded_scenario() {
+    for seed in [406, 403, 41_015] {
+        let mut test = LoadTest::find_case("scenario", 25).unwrap();
+        test.seed = seed;
+        let report = run_load_test(&test).unwrap_or_else(|error| panic!("{error}"));
+        let proof_ms = report.compute_block_proof_ms(.., 99);
+        assert!(
+            proof_ms <= 3_000,
+            "known issue: a compound scenario on a lossy network is slow: {proof_ms} ms in seed {seed}"
+        );
+    }
 }
 
 /// Runs 7 operators, of which one executes 18,000 of the offered 30,000 requests a second.

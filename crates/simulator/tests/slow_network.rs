@@ -169,11 +169,7 @@ fn keep_signing_with_slow_votes_in_every_seed() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: each returning member restarts the backoff")]
 fn keep_signing_with_slow_votes_while_faulty_members_return_to_all_in_turn() {
     let gap_ms = measure_signing_gap_ms(0, 13, Silence::AllLinks, compute_vote_delay_ms).unwrap();
-    assert!(
-        gap_ms < 20_000,
-        "known issue: each returning member restarts the backoff: {gap_ms} ms"
-    );
+    assert!(gap_ms < 20_000, "{gap_ms} ms");
 }
