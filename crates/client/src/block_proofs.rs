@@ -108,11 +108,16 @@ impl Exchange for BlockExchange<'_> {
         Call::build_post(format!("/v1/proofs/block?{query}"), encode(self.ids))
     }
 
-    fn handle_reply(&mut self, _operator: usize, reply: Reply) -> Verdict {
-        match self.evaluate_reply(reply) {
-            Ok(result) => self.result = Some(result),
+    fn handle_reply(&mut self, operator: usize, reply: Reply) -> Verdict {
+        let proof = match self.evaluate_reply(reply) {
+            Ok(proof) => proof,
             Err(verdict) => return verdict,
+        };
+        if proof.is_none() {
+            // It may be the only one without a recent block, so the next read goes elsewhere.
+            (self.client.shared.driver).record_slow_call(operator, Traffic::Block);
         }
+        self.result = Some(proof);
         Verdict::Accepted
     }
 

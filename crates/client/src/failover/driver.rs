@@ -174,6 +174,11 @@ impl Driver {
         self.pool.lock().record_failure(self.get_now_ms(), operator);
     }
 
+    /// Makes the next calls of `traffic` prefer other operators than `operator`.
+    pub fn record_slow_call(&self, operator: usize, traffic: Traffic) {
+        self.pool.lock().operators[operator].record_slow_call(self.get_now_ms(), traffic);
+    }
+
     /// Runs `exchange` until it is complete or `timeout` has passed. Calls `record_head` for each response
     /// head, and passes the `Date` of each operator's reply to `record_date`. Returns a description of
     /// the last reply that was not accepted.

@@ -233,6 +233,10 @@ async fn answer_call(operator: &Operator, uri: &Uri, body: Bytes) -> Response {
         (_, ["changes"]) => list_changes(uri),
         (_, ["receipts", "ages"]) => report_ages(operator, behavior),
         (_, ["status"]) => report_time(behavior).await,
+        (_, ["proofs", "block"]) if uri.to_string().contains("min_height") => {
+            build_refusal(ErrorCode::NotSigned)
+        }
+        (_, ["proofs", "block"]) => std::future::pending().await,
         (_, ["proofs"]) => {
             let ReceiptsRequest { receipts } = decode(&body).unwrap();
             let last_id = u64::from(!matches!(behavior, Behavior::Concealing));
