@@ -49,6 +49,18 @@ The last row shows that leader changes are no longer what the simulated tail con
 | Votes to all peers, so that the leader's time stops while no quorum has voted | The only sound evidence that we found. But a faulty leader could then add a relay to every round, and five such successors no longer fit into 3 s. |
 | Slack for views before the first commit | The view that times out at each start then counted as a faulty successor, and six stalling leaders made a period late. |
 
+## On 100 machines
+
+One run each, on other machines each time, so the columns also differ in their hosts. The p99 is that of a block proof at the worst driver. Other changes of flow control and of the clients came in between.
+
+| Scenario | 158b9469 | 99e6d76d | With this entry (8f9ce2fa) |
+|---|---|---|---|
+| 41015: p99; honest leaders replaced | 24.5 s; 4 | 5.4 s; 4 | 5.1 s; 1 |
+| 463756: p99 | 35 s, with 282,000 unknown outcomes | | 2.7 s, with no honest leader replaced |
+
+In the last run of 41015, acknowledgments took 3.9 s at p99, in the burst of seconds 35 to 40. The Rust client sent every repeated read by height to its first operator, even if that had no recent block,
+which may explain the further 1.2 s. It now goes elsewhere; that is not measured. The simulator's clients do not repeat that read, so it overstates the same difference.
+
 ## Cost
 
 The first timeout of a slow phase still replaces an honest leader, because nobody can tell it from a stalling one. A faulty leader that follows four timeouts may close periods 1.9 s late, for 30 s.
