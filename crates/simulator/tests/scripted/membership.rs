@@ -96,9 +96,13 @@ fn refuse_reads_until_identity_files_name_the_new_peers() -> Result<(), Violatio
     cluster.stop_operator(absent);
     let identities = successors.map(|id| cluster.load_secrets(id).identity.clone());
     cluster.get_settings(absent).extra_peers = identities.into();
-    cluster.set_filter(|_| Delivery::Deliver);
     cluster.start_operator(absent)?;
-    cluster.run_until(60_000, |cluster| {
+    cluster.run_for(1_000)?;
+    // Only the identity files can have named these peers, so none of them sends an introduction.
+    let peers = cluster.list_peers(absent).unwrap();
+    assert!(peers.is_superset(&successors.into()), "{peers:?}");
+    cluster.set_filter(|_| Delivery::Deliver);
+    cluster.run_until(59_000, |cluster| {
         (cluster.get_frontend(absent)).is_some_and(|frontend| frontend.get_status().signing)
     })?;
     // The quorum now needs the share of `absent`.
