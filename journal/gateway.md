@@ -26,7 +26,7 @@ freshness rules and the deals. The targets were 10 ms more than the Rust client 
 - **Every change of a receipt names its pledgee.** A registrar's hold is an enforcement by the ledger,
   and names only the holder. With the small cursor, the lender heard of the restored pledge but not
   of the hold. The first test of the registrar's routes showed it. The client now reads the history
-  of each newly held receipt, and reports the hold if that history is pruned.
+  of each newly held receipt, [before the hold or after it](cheating-the-registrar.md).
 - **A replayed proof tests freshness.** With `GET /v1/receipts/{id}` changed to accept a recent proof,
   that test still passed: an earlier read had raised the known height. Another test now replays a
   proof that is recent and high enough. Three other planted bugs failed at once: no live read for a

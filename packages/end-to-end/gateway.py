@@ -121,6 +121,7 @@ class Gateway:
 def start_gateway(
     devnet: Devnet, directory: Path, *options: str, registry: JsonObject | None = None
 ) -> Iterator[Gateway]:
+    directory.mkdir(exist_ok=True)
     registry_file = directory / "gateway-registry.json"
     registry_file.write_text(json.dumps(registry or devnet.read_registry()))
     gateway = Gateway(devnet, directory, [f"--registry={registry_file}", *options])

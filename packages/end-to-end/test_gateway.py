@@ -10,10 +10,12 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
+import httpx
 import pytest
 
 from devnet import Devnet, start_devnet
 from gateway import TOKEN, Gateway, start_gateway, start_receiver, wait_until
+from operator_proxy import build_refusal, forward_call, start_proxy
 from programs import PACKAGES_DIRECTORY, JsonObject, run_command
 from test_borrowing_base import approve_change
 
@@ -209,7 +211,14 @@ def test_sell_a_part_and_withdraw_from_another_deal(gateway: Gateway) -> None:
     assert "deal_file" in gateway.call_route("POST /v1/deals/show", body, 400)["message"]
 
 
-def test_hold_and_lift_as_the_registrar(gateway: Gateway) -> None:
+def refuse_pruned_history(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
+    """Answers as an operator that has pruned the blocks before the first hold."""
+    if "/history" in path and "cursor=" not in path:
+        return build_refusal("period_expired")
+    return forward_call(http, path, body)
+
+
+def test_hold_and_lift_as_the_registrar(gateway: Gateway, tmp_path: Path) -> None:
     order: JsonObject = {"order": "ab" * 32}
     keys = [gateway.describe_signer(officer)["public_key"] for officer in (73, 74)]
     for key in keys:
@@ -221,10 +230,10 @@ def test_hold_and_lift_as_the_registrar(gateway: Gateway) -> None:
     gateway.commit_operation(70, "pledge", 70, to=71)
     gateway.commit_operation(70, "pledge", 170, to=75)
     with ThreadPoolExecutor() as pool:
-        paths = [f"GET /v1/accounts/{account}/portfolio" for account in (70, 71)]
+        paths = [f"GET /v1/accounts/{account}/portfolio" for account in (70, 71, 75, 76)]
         portfolios = list(pool.map(gateway.call_route, paths))
 
-    actions = [{"hold": 70}, {"hold": 170}, {"hold": 270}, {"lift": 70}]
+    actions = [{"hold": 70}, {"hold": 170}, {"hold": 270}, {"lift": {"id": 70, "version": 3}}]
     draft = gateway.call_route("POST /v1/registrar/draft", order | {"actions": actions})
     first = sign_deal(gateway, draft["deal_file"], 72, officer=73)
     second = sign_deal(gateway, first["deal_file"], 72, officer=74)
@@ -234,15 +243,21 @@ def test_hold_and_lift_as_the_registrar(gateway: Gateway) -> None:
     holds = gateway.call_route("POST /v1/registrar/show", {})["holds"]
     assert [(hold["receipt"], hold["pledgee"]) for hold in holds] == [(170, 75), (270, None)]
 
-    def list_causes(portfolio: JsonObject) -> list[tuple[int, str]]:
+    def list_causes(service: Gateway, portfolio: JsonObject) -> list[tuple[int, str]]:
         path, cursor = f"POST /v1/accounts/{portfolio['account']}/changes", portfolio["cursor"]
-        changes = gateway.call_route(path, {"cursor": cursor})["changes"]
+        changes = service.call_route(path, {"cursor": cursor})["changes"]
         return list(dict.fromkeys((change["receipt"], change["cause"]) for change in changes))
 
     held, restored = [(70, "hold"), (170, "hold"), (270, "hold")], (70, "restored_pledge")
-    assert list_causes(portfolios[0]) == [*held, (70, "lift"), restored]
     # A hold does not name the pledgee.
-    assert list_causes(portfolios[1]) == [held[0], restored]
+    expected = [[*held, (70, "lift"), restored], [held[0], restored], [held[1]], []]
+    with (
+        start_proxy(gateway.devnet.read_registry(), refuse_pruned_history) as registry,
+        start_gateway(gateway.devnet, tmp_path / "pruned", registry=registry) as pruned,
+        ThreadPoolExecutor() as pool,
+    ):
+        for service in (gateway, pruned):
+            assert list(pool.map(partial(list_causes, service), portfolios)) == expected
 
 
 def test_list_exactly_the_changes_of_a_holder_in_pages(gateway: Gateway) -> None:

@@ -4,8 +4,10 @@ use std::{collections::BTreeSet, time::Duration};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use vidalia_types::{
-    AccountId, Height, Period, ReceiptId, SiteId,
-    queries::{Change, ChangeKind, ChangePage, PageQuery, SuspendedSites, get_cursor_height},
+    AccountId, Height, Period, ReceiptId, SiteId, SystemKey, SystemRecord,
+    queries::{
+        Change, ChangeCause, ChangeKind, ChangePage, PageQuery, SuspendedSites, get_cursor_height,
+    },
 };
 use vidalia_verify::{AccountTracker, PortfolioProof, SiteChange};
 
@@ -164,7 +166,8 @@ impl Client {
                 .fetch_changes_since(query, advanced.cursor_period, filter.clone(), last_height)
                 .await?;
             if tracked == TrackedReceipts::PledgedToOthers {
-                self.add_held_collateral(&mut advanced, &page).await?;
+                self.add_held_collateral(&mut advanced, &page, period)
+                    .await?;
             }
             changes.extend(advanced.apply_filtered_page(page, &filter));
             advanced.cursor_period = period;
@@ -179,6 +182,7 @@ impl Client {
         &self,
         tracker: &mut AccountTracker,
         page: &ChangePage,
+        period: Option<Period>,
     ) -> Result<(), ReadError> {
         let (account, mut named_ids, mut lookups) = (tracker.account, BTreeSet::new(), Vec::new());
         for change in &page.changes {
@@ -189,7 +193,7 @@ impl Client {
                 && change.order.is_some()
                 && !tracker.receipts.contains_key(&id)
             {
-                lookups.push(self.find_prior_pledge(id, change, account));
+                lookups.push(self.find_prior_pledge((id, change), account, period));
             }
         }
         let pledges: Vec<_> = stream::iter(lookups)
@@ -200,37 +204,74 @@ impl Client {
         Ok(())
     }
 
-    /// Returns `change` of receipt `id`, unless the history shows that `pledgee` did not have that
-    /// receipt in pledge before it. So with a pruned history, a lender hears of a foreign hold too.
+    /// Returns `hold`, a change of receipt `id` up to `period`, unless the pledgee from before it is
+    /// known not to be `pledgee`. Only operators without a history index leave that unknown.
     async fn find_prior_pledge<'a>(
         &self,
-        id: ReceiptId,
-        change: &'a Change,
+        (id, hold): (ReceiptId, &'a Change),
         pledgee: AccountId,
+        period: Option<Period>,
     ) -> Result<Option<&'a Change>, ReadError> {
+        let prior_pledgee = match self.fetch_earlier_pledgee(id, hold).await {
+            Err(ReadError::Refused(_)) => self.fetch_later_pledgee(id, hold, period).await,
+            result => result,
+        };
+        match prior_pledgee {
+            Err(ReadError::Refused(_)) => Ok(Some(hold)),
+            result => Ok((result? == Some(pledgee)).then_some(hold)),
+        }
+    }
+
+    /// Returns the pledgee after the change of receipt `id` that precedes `hold`. Operators refuse
+    /// this read once they have pruned the block that created the receipt.
+    async fn fetch_earlier_pledgee(
+        &self,
+        id: ReceiptId,
+        hold: &Change,
+    ) -> Result<Option<AccountId>, ReadError> {
         let (mut cursor, mut previous) = (None, None);
         loop {
-            let query = PageQuery {
-                cursor,
-                limit: Some(PAGE_LENGTH),
-            };
-            let page = match self
-                .fetch_receipt_changes_since(id, query, None, change.height)
-                .await
-            {
-                Err(ReadError::Refused(_)) => return Ok(Some(change)),
-                result => result?,
-            };
-            let mut earlier = page
-                .changes
-                .into_iter()
-                .filter(|earlier| earlier.cursor < change.cursor);
+            let limit = Some(PAGE_LENGTH);
+            let page = self
+                .fetch_receipt_changes_since(id, PageQuery { cursor, limit }, None, hold.height)
+                .await?;
+            let mut earlier =
+                (page.changes.into_iter()).filter(|earlier| earlier.cursor < hold.cursor);
             previous = earlier.next_back().or(previous);
             if !page.has_more {
-                let is_pledged = previous.map_or(page.first_height > Height(1), |previous| {
-                    previous.pledgee == Some(pledgee)
-                });
-                return Ok(is_pledged.then_some(change));
+                return Ok(previous.and_then(|previous| previous.pledgee));
+            }
+            cursor = Some(page.next_cursor);
+        }
+    }
+
+    /// Returns the pledgee that the end of `hold` has restored, or else the one in its record. It
+    /// needs no block before `hold`, which is not after `period`.
+    async fn fetch_later_pledgee(
+        &self,
+        id: ReceiptId,
+        hold: &Change,
+        period: Option<Period>,
+    ) -> Result<Option<AccountId>, ReadError> {
+        let key = SystemKey::Hold(id);
+        let target = period.map_or(ProofTarget::Current, ProofTarget::NotBefore);
+        let proof = self.fetch_system_proof(key, target).await?;
+        let (mut cursor, limit) = (Some(hold.cursor), Some(PAGE_LENGTH));
+        loop {
+            let query = PageQuery { cursor, limit };
+            let page = self
+                .fetch_receipt_changes_since(id, query, period, proof.state.height)
+                .await?;
+            for change in &page.changes {
+                if change.cause == Some(ChangeCause::RestoredPledge) {
+                    return Ok(change.pledgee);
+                } else if change.order.is_none() {
+                    return Ok(None);
+                }
+            }
+            if !page.has_more {
+                let record = proof.find_record(key).and_then(SystemRecord::as_hold);
+                return Ok(record.and_then(|record| record.pledgee));
             }
             cursor = Some(page.next_cursor);
         }

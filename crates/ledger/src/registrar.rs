@@ -49,9 +49,10 @@ impl Tables {
                 self.check_account(to)?;
                 self.hold_receipt(order, receipt, Some((Some(to), due_ms)))
             }
-            RegistrarAction::Lift(id) => {
-                self.get_active_receipt(id)?;
+            RegistrarAction::Lift(VersionedReceipt { id, version }) => {
+                let receipt = self.get_active_receipt(id)?;
                 let hold = *table.find_hold(id).ok_or(Outcome::NotHolder)?;
+                require(receipt.version == version, Outcome::VersionConflict)?;
                 self.end_hold(Hold { order, ..hold }, DisposalKind::Lift, hold.holder)
             }
             RegistrarAction::Rekey {

@@ -5,7 +5,9 @@ use std::ops::RangeInclusive;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, DAY_MS, Hash, Height, MAX_APPROVALS, PublicKey, ReceiptId};
+use crate::{
+    AccountId, DAY_MS, Hash, Height, MAX_APPROVALS, PublicKey, ReceiptId, VersionedReceipt,
+};
 
 /// Most keys that an appointment names.
 pub const MAX_REGISTRAR_KEYS: usize = 16;
@@ -54,7 +56,7 @@ impl Appointment {
     }
 }
 
-/// What the registrar does. It names no version, so that the holder cannot evade it by a transfer.
+/// What the registrar does. Only a lift names a version, so the holder cannot evade a hold by a transfer.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
@@ -63,8 +65,9 @@ impl Appointment {
 pub enum RegistrarAction {
     /// Holds the receipt until a further act, and cancels its pending transfer or voiding.
     Hold(ReceiptId),
-    /// Returns a held receipt to its holder and its pledgee.
-    Lift(ReceiptId),
+    /// Returns a held receipt to its holder and its pledgee. The version is that of the receipt on
+    /// hold, so a lift that was withheld cannot end a later hold.
+    Lift(VersionedReceipt),
     /// Holds the receipt, and after the delay gives it to `to`, with its pledge.
     Transfer { receipt: ReceiptId, to: AccountId },
     /// Holds an unpledged receipt, and cancels it after the delay.
@@ -82,7 +85,8 @@ pub enum RegistrarAction {
 impl RegistrarAction {
     pub fn get_receipt(&self) -> Option<ReceiptId> {
         match *self {
-            Self::Hold(id) | Self::Lift(id) | Self::Void(id) => Some(id),
+            Self::Hold(id) | Self::Void(id) => Some(id),
+            Self::Lift(receipt) => Some(receipt.id),
             Self::Transfer { receipt, .. } => Some(receipt),
             Self::Rekey { .. } | Self::CancelRekey(_) => None,
         }

@@ -6,8 +6,8 @@ use serde::Serialize;
 use vidalia_client::{Client, FIRST_ORDER_KEY, OrderPage, ProofTarget};
 use vidalia_system::files::FileError;
 use vidalia_types::{
-    AccountId, Act, Appointment, Extension, Hash, Leg, Period, Permission, PublicKey, ReceiptId,
-    RegistrarAction, SystemKey, SystemRecord, hash_parts,
+    AccountId, Act, Appointment, Extension, Hash, Leg, Period, Permission, PublicKey, Receipt,
+    ReceiptId, RegistrarAction, SystemKey, SystemRecord, VersionedReceipt, hash_parts,
 };
 
 use crate::{
@@ -20,6 +20,15 @@ use crate::{
 pub fn hash_order(path: &Path) -> Result<Hash, FileError> {
     let bytes = std::fs::read(path).map_err(|cause| FileError::new(path, cause))?;
     Ok(hash_parts(&[&bytes]))
+}
+
+/// Returns the acts that end the current holds on the receipts `ids`, and no later ones.
+pub async fn build_lifts(client: &Client, ids: &[ReceiptId]) -> Result<Vec<RegistrarAction>> {
+    let proof = client.fetch_batch_proof(ids, ProofTarget::Current).await?;
+    Ok(Vec::from_iter(proof.iterate_holdings().map(|holding| {
+        let Receipt { id, version, .. } = *holding.receipt;
+        RegistrarAction::Lift(VersionedReceipt { id, version })
+    })))
 }
 
 /// Returns the unsigned deal in which the registrar's officers approve `actions` under `order`.

@@ -52,7 +52,7 @@ export const ACT = defineStruct({
   order: HASH,
   action: defineUnion({
     hold: U64,
-    lift: U64,
+    lift: defineStruct({ id: U64, version: U32 }),
     transfer: defineStruct({ receipt: U64, to: U32 }),
     void: U64,
     rekey: defineStruct({ account: U32, ...NEW_KEYS }),

@@ -47,7 +47,7 @@ impl Tables {
         let due_ms = self.system.now_ms + appointment.delay_ms;
         let (id, kind, to) = match action {
             RegistrarAction::Hold(id) => (id, None, None),
-            RegistrarAction::Lift(id) => (id, Some(DisposalKind::Lift), None),
+            RegistrarAction::Lift(receipt) => (receipt.id, Some(DisposalKind::Lift), None),
             RegistrarAction::Void(id) => (id, Some(DisposalKind::Void), None),
             RegistrarAction::Transfer { receipt, to } => {
                 reject_first([(self.is_unknown(to), UnknownAccount)])?;
@@ -96,8 +96,13 @@ impl Tables {
             .ok_or(UnknownReceipt)?
             .status;
         reject_first([(status != ReceiptStatus::Active, ReceiptRetired)])?;
-        if kind == Some(DisposalKind::Lift) {
-            let hold = self.registrar.holds.remove(&id).ok_or(NotHolder)?;
+        if let RegistrarAction::Lift(lifted) = action {
+            let version = self.receipts[id.0 as usize].version;
+            reject_first([
+                (!self.registrar.holds.contains_key(&id), NotHolder),
+                (lifted.version != version, VersionConflict),
+            ])?;
+            let hold = self.registrar.holds.remove(&id).unwrap();
             self.end_hold(Hold { order, ..hold }, DisposalKind::Lift, hold.holder);
             return Ok(());
         }

@@ -37,6 +37,11 @@ fn build_ordered_transfer(id: u64, to: u32) -> Action {
     }
 }
 
+fn build_lift(id: u64, version: u32) -> Action {
+    let id = ReceiptId(id);
+    Action::Lift(VersionedReceipt { id, version })
+}
+
 fn build_rekey(account: u32) -> Action {
     Action::Rekey {
         account: AccountId(account),
@@ -106,10 +111,7 @@ fn act_only_with_enough_keys_that_are_appointed_and_delegates() {
     );
     let signed = harness.sign_acts(&hold, &[first, second]);
     assert_eq!(harness.submit_deal(&signed), (0, Committed));
-    assert_eq!(
-        harness.submit_acts(&[Action::Lift(ReceiptId(1))]),
-        Committed
-    );
+    assert_eq!(harness.submit_acts(&[build_lift(1, 2)]), Committed);
     assert_eq!(harness.submit_deal(&signed), (0, VersionConflict));
     let other = Appointment {
         account: AccountId(5),
@@ -120,6 +122,18 @@ fn act_only_with_enough_keys_that_are_appointed_and_delegates() {
         assert_eq!(harness.submit_acts(&hold), WrongKey);
     }
     assert_eq!(harness.get_parties(1), (1, None));
+}
+
+#[test]
+fn keep_a_later_hold_despite_a_withheld_lift() {
+    let (mut harness, hold) = (start_registry(16), Action::Hold(ReceiptId(1)));
+    assert_eq!(harness.submit_acts(&[hold]), Committed);
+    let withheld = harness.sign_acts(&[build_lift(1, 2)], &[1, 2].map(create_key));
+    for actions in [&[hold][..], &[build_lift(1, 4), hold]] {
+        assert_eq!(harness.submit_acts(actions), Committed);
+        assert_eq!(harness.submit_deal(&withheld), (2, VersionConflict));
+        assert_eq!(harness.get_parties(1), HELD);
+    }
 }
 
 #[test]
@@ -188,7 +202,7 @@ fn end_a_locked_deal_before_holding_its_receipt() {
     let mut harness = start_registry(16);
     let sale = harness.lock_sale();
     assert_eq!(
-        harness.submit_acts(&[Action::Hold(ReceiptId(1)), Action::Lift(ReceiptId(1))]),
+        harness.submit_acts(&[Action::Hold(ReceiptId(1)), build_lift(1, 4)]),
         Committed
     );
     assert_eq!(harness.get_parties(1), (1, None));

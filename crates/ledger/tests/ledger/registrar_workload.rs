@@ -49,7 +49,14 @@ fn generate_action(rng: &mut ChaCha8Rng, tables: &Tables, keys: &[PublicKey]) ->
     let account = AccountId(rng.random_range(0..=tables.accounts.len() as u32));
     match rng.random_range(0..12) {
         0..2 => RegistrarAction::Hold(receipt),
-        2..5 => RegistrarAction::Lift(receipt),
+        2..5 => {
+            let current = tables.receipts.get(receipt.0 as usize);
+            let version = current.map_or(0, |receipt| receipt.version);
+            RegistrarAction::Lift(VersionedReceipt {
+                id: receipt,
+                version: version.saturating_sub(2 * u32::from(rng.random_ratio(1, 8))),
+            })
+        }
         5..8 => RegistrarAction::Transfer {
             receipt,
             to: account,

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use vidalia_crypto::derive_test_account_key;
 use vidalia_types::{
     AccountId, Block, DealId, Height, LEDGER_ACCOUNT, PublicKey, ReceiptId, RegistrarAction,
+    VersionedReceipt,
 };
 
 use super::ledger_model::{Holding, LedgerModel};
@@ -115,7 +116,10 @@ impl AuthorityModel {
         let is_active = holding.is_some_and(|holding| !holding.is_void());
         match action {
             RegistrarAction::Hold(_) | RegistrarAction::Transfer { .. } => is_active,
-            RegistrarAction::Lift(id) => self.state.holds.contains_key(&id),
+            RegistrarAction::Lift(receipt) => {
+                self.state.holds.contains_key(&receipt.id)
+                    && holding.is_some_and(|holding| holding.version == receipt.version)
+            }
             RegistrarAction::Void(id) => {
                 let hold = self.state.holds.get(&id);
                 let pledgee = hold.map_or(holding.and_then(|holding| holding.pledgee), |hold| {
@@ -142,7 +146,7 @@ impl AuthorityModel {
             RegistrarAction::Hold(id) => (id, None),
             RegistrarAction::Transfer { receipt, to } => (receipt, Some(to)),
             RegistrarAction::Void(id) => (id, Some(LEDGER_ACCOUNT)),
-            RegistrarAction::Lift(id) => {
+            RegistrarAction::Lift(VersionedReceipt { id, .. }) => {
                 state.counts[2] += 1;
                 let holder = state.holds[&id].holder;
                 return self.end_hold(holdings, block.height, id, holder);

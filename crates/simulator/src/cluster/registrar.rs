@@ -5,8 +5,8 @@ use vidalia_client::sign_legs;
 use vidalia_crypto::{SigningKey, derive_test_account_key};
 use vidalia_governance::{Change, GovernanceOperation, Proposal, ProposalStatus};
 use vidalia_types::{
-    AccountId, Act, Appointment, DAY_MS, Deal, Delegate, Extension, Hash, Leg, Operation,
-    Permission, ReceiptId, RegistrarAction, SignedDeal,
+    AccountId, Act, Appointment, DAY_MS, Deal, Delegate, Extension, Hash, Height, Leg, Operation,
+    Permission, ReceiptId, RegistrarAction, SignedDeal, VersionedReceipt,
 };
 
 use super::{Cluster, image::TEST_STATE};
@@ -66,7 +66,12 @@ impl Cluster<'_> {
         let held = self.checker.get_authorities().list_held_receipts();
         match self.rng.random_range(0..16) {
             0..3 => RegistrarAction::Hold(receipt),
-            3..7 => RegistrarAction::Lift(*held.choose(&mut self.rng).unwrap_or(&receipt)),
+            3..7 => {
+                let id = *held.choose(&mut self.rng).unwrap_or(&receipt);
+                let holding = self.checker.get_model().get_holding(id, Height(u64::MAX));
+                let version = holding.map_or(0, |holding| holding.version);
+                RegistrarAction::Lift(VersionedReceipt { id, version })
+            }
             7..11 => RegistrarAction::Transfer {
                 receipt,
                 to: account,

@@ -18,7 +18,10 @@ fn build_acts() -> Vec<Value> {
     };
     let actions = [
         RegistrarAction::Hold(receipt),
-        RegistrarAction::Lift(receipt),
+        RegistrarAction::Lift(VersionedReceipt {
+            id: receipt,
+            version: 2,
+        }),
         RegistrarAction::Transfer {
             receipt,
             to: account,

@@ -108,6 +108,12 @@ async fn hold_only_with_two_appointed_officers_until_the_dismissal() {
         ]),
         json!([7, 3, order, 9, {"hold": 8}])
     );
+    workspace.check_read("registrar lift --receipt 7 --order order --output lift", 0);
+    commit_act(&cluster, "hold --receipt 7");
+    assert_eq!(
+        workspace.check_read("deal show lift", 1)["obstacle"]["outcome"],
+        "version_conflict"
+    );
     approve_change(&cluster, "dismiss-registrar");
     wait_until_no_record(&cluster);
     workspace.check_receipt(7, "--holder 7 --pledgee 3");

@@ -66,11 +66,22 @@ impl Trial<'_> {
                 return Err(Outcome::ReceiptRetired);
             }
             (review.receipt, review.is_held) = (Some(*receipt), *is_held);
-            *is_held = action != RegistrarAction::Lift(id);
+            *is_held = !matches!(action, RegistrarAction::Lift(_));
+            // The end of a lock and a restored pledge each use one more version.
+            let lock = receipt.pledgee.take_if(|id| *id == LEDGER_ACCOUNT);
+            let has_third_version = lock.is_some() || (!*is_held && receipt.pledgee.is_some());
+            receipt.version = (receipt.version).saturating_add(2 + u32::from(has_third_version));
         }
         let pledgee = review.receipt.and_then(|receipt| receipt.pledgee);
         match action {
             RegistrarAction::Lift(_) if !review.is_held => return Err(Outcome::NotHolder),
+            RegistrarAction::Lift(lifted)
+                if review
+                    .receipt
+                    .is_some_and(|receipt| receipt.version != lifted.version) =>
+            {
+                return Err(Outcome::VersionConflict);
+            }
             RegistrarAction::Hold(_) | RegistrarAction::Lift(_) => {}
             RegistrarAction::Void(_) if pledgee.is_some_and(|id| id != LEDGER_ACCOUNT) => {
                 return Err(Outcome::Pledged);

@@ -17,7 +17,7 @@ pub fn describe_keys(key: PublicKey, recovery_key: Option<PublicKey>) -> String 
 pub fn describe_action(action: RegistrarAction) -> String {
     match action {
         RegistrarAction::Hold(id) => format!("hold receipt {id}"),
-        RegistrarAction::Lift(id) => format!("lift the hold on receipt {id}"),
+        RegistrarAction::Lift(receipt) => format!("lift the hold on receipt {}", receipt.id),
         RegistrarAction::Transfer { receipt, to } => {
             format!(
                 "hold receipt {receipt} and then transfer it to account {}",
@@ -122,7 +122,7 @@ impl Obstacle {
                 "a pledged receipt cannot be voided; its pledgee must release it first"
             }
             (Some(Some(_)), VersionConflict) if has_acts => {
-                "no replacement of the account's keys is pending"
+                "the receipt is on hold at another version than the lift names, or no replacement of the account's keys is pending"
             }
             (Some(Some(_)), InvalidOperation) if has_acts => {
                 "the registrar cannot replace its own keys, or those of a warehouse"

@@ -50,6 +50,12 @@ class Hold:
 
 
 @dataclass(frozen=True)
+class _LiftAction:
+    id: U64
+    version: U32
+
+
+@dataclass(frozen=True)
 class _TransferAction:
     receipt: U64
     to: U32
@@ -63,7 +69,12 @@ class _RekeyAction:
 
 
 _ACTION_CODEC = UnionCodec(
-    hold=U64, lift=U64, transfer=_TransferAction, void=U64, rekey=_RekeyAction, cancel_rekey=U32
+    hold=U64,
+    lift=_LiftAction,
+    transfer=_TransferAction,
+    void=U64,
+    rekey=_RekeyAction,
+    cancel_rekey=U32,
 )
 
 

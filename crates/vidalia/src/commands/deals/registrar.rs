@@ -13,7 +13,10 @@ use vidalia_types::{
 };
 use vidalia_workflows::{
     deals::describe_keys,
-    registrar::{OrderSelection, RegistrarReport, draft_acts, fetch_registrar_report, hash_order},
+    registrar::{
+        OrderSelection, RegistrarReport, build_lifts, draft_acts, fetch_registrar_report,
+        hash_order,
+    },
 };
 
 use super::{
@@ -154,7 +157,10 @@ pub async fn run_registrar(command: RegistrarCommand, output: Output) -> Command
     let (arguments, actions) = match command {
         RegistrarCommand::Show(arguments) => return show_registrar(arguments, output).await,
         RegistrarCommand::Hold(arguments) => arguments.build_actions(RegistrarAction::Hold),
-        RegistrarCommand::Lift(arguments) => arguments.build_actions(RegistrarAction::Lift),
+        RegistrarCommand::Lift(ReceiptArguments { order, receipt }) => {
+            let actions = build_lifts(&order.registry.create_client()?, &receipt).await?;
+            (order, actions)
+        }
         RegistrarCommand::Void(arguments) => arguments.build_actions(RegistrarAction::Void),
         RegistrarCommand::Transfer(TransferArguments { receipts, to }) => {
             receipts.build_actions(|receipt| RegistrarAction::Transfer { receipt, to })
