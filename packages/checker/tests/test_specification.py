@@ -59,7 +59,7 @@ def test_encode_example_request() -> None:
     encoding = sign_write(write, "01" * 32, Ed25519PrivateKey.from_private_bytes(b"\2" * 32))
     *parts, request_id = re.findall("[0-9a-f]{64,}", SPECIFICATION.split("Example: with")[1])[:5]
     assert encoding.hex() == "".join(parts)
-    expected = Request(request_id, write, has_valid_signature=True, has_signer_key=False)
+    expected = Request(request_id, write, has_valid_signature=True, has_permitted_key=False)
     assert decode_request(encoding, "01" * 32) == expected
 
 

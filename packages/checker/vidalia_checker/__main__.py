@@ -50,6 +50,9 @@ def create_parser() -> argparse.ArgumentParser:
         help="write only receipts whose id modulo N is I; no other client may write them",
     )
     record.add_argument("--no-deals", action="store_true", help="for protocol versions below 4")
+    record.add_argument(
+        "--authorities", action="store_true", help="also write as delegates and as the registrar"
+    )
     for name, default, description in (
         ("--seconds", 60, "duration of the writes"),
         ("--rate", 10, "workload steps per second, at most"),
@@ -101,6 +104,7 @@ def run_command(argument_list: list[str]) -> int:
                 arguments.partition,
                 1000 * arguments.timeout_seconds,
                 0 if arguments.no_deals else DEAL_FRACTION,
+                arguments.authorities,
             )
             asyncio.run(record_run(read_registry(arguments.registry), options, arguments.output))
             return 0

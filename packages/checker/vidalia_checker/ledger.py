@@ -1,4 +1,4 @@
-"""Signed requests with one operation or deal, and their execution (state.md and deals.md)."""
+"""Signed requests with one operation, deal or act, and their execution (docs/protocol)."""
 
 import struct
 from dataclasses import dataclass, replace
@@ -15,9 +15,16 @@ REQUEST_TAG = b"vidalia/req/v1"
 HEADER = struct.Struct("<BBIQII")
 SALE = struct.Struct("<QQIIIIIBQIIII")
 """A deal without locks, of a leg with one transfer and a leg without operations."""
+ACT = struct.Struct("<QQIIIIIBIBI28xBQ")
+"""A deal of one leg with one act, up to its receipt. The order starts with the write's version."""
 LEG_EXPIRY_MS = 253_370_764_800_000
 LEG_SIGNATURE_BYTES = 129
 EXTENSION = 9
+LEDGER_ACCOUNT = 2**32 - 2
+REGISTRAR_ACCOUNT = 1
+REGISTRAR_DELAY_MS = 2_000
+OFFICER_INDEXES = (1, 2)
+"""The appointed delegates. Delegate 0 of each account may transfer and release."""
 
 
 class Operation(IntEnum):
@@ -26,11 +33,31 @@ class Operation(IntEnum):
     RELEASE = 2
 
 
+class Action(IntEnum):
+    HOLD = 0
+    LIFT = 1
+    TRANSFER = 2
+
+
 @dataclass(frozen=True)
 class ReceiptState:
     holder: int
     pledgee: int | None
     version: int
+
+
+@dataclass(frozen=True)
+class HeldState(ReceiptState):
+    """A receipt on hold, with the fields that its proof lacks."""
+
+    former: ReceiptState
+    recipient: int | None
+    due_range_ms: tuple[int, int]
+    """The earliest and the latest time at which the transfer to `recipient` can be due."""
+
+    def end_hold(self, holder: int) -> ReceiptState:
+        pledgee = self.former.pledgee
+        return ReceiptState(holder, pledgee, self.version + 2 + (pledgee is not None))
 
 
 @dataclass(frozen=True)
@@ -45,6 +72,9 @@ class Write:
     confirmer: int | None = None
     """If set, the transfer is a leg of a deal that this account must confirm."""
     is_confirmed: bool = True
+    """Whether the confirmer signs, or for an act the second officer."""
+    action: Action | None = None
+    """If set, this act of the registrar replaces `operation`, and only a lift uses `version`."""
 
     def is_executable(self, first_timestamp_ms: int, last_timestamp_ms: int) -> bool:
         """Returns whether the expiry admits a block timestamp in the inclusive range."""
@@ -56,7 +86,7 @@ class Request:
     id: str
     write: Write
     has_valid_signature: bool
-    has_signer_key: bool
+    has_permitted_key: bool
 
 
 def get_receipt_state(receipt: Json) -> ReceiptState:
@@ -65,6 +95,11 @@ def get_receipt_state(receipt: Json) -> ReceiptState:
 
 def derive_account_key(account: int) -> Ed25519PrivateKey:
     seed = compute_hash(b"vidalia/test-account/v1" + U32(account))
+    return Ed25519PrivateKey.from_private_bytes(seed)
+
+
+def derive_delegate_key(account: int, index: int = 0) -> Ed25519PrivateKey:
+    seed = compute_hash(b"vidalia/checker-delegate/v1" + U32(account) + U32(index))
     return Ed25519PrivateKey.from_private_bytes(seed)
 
 
@@ -88,14 +123,38 @@ def encode_sale(write: Write, confirmer: int, transfer: bytes, registry_id: str)
     interval_ms = (write.expires_at_ms - MAX_LIFETIME_MS, write.expires_at_ms)
     seller_leg = (write.signer, 1, Operation.TRANSFER, write.receipt, write.version, write.to)
     deal = SALE.pack(*interval_ms, write.nonce, 0, 2, *seller_leg, confirmer, 0)
+    legs = [
+        (0, write.signer, [transfer], derive_account_key(write.signer)),
+        (1, confirmer, [], derive_account_key(confirmer)),
+    ]
+    return encode_submission(deal, legs[: 1 + write.is_confirmed], registry_id)
+
+
+def encode_act(write: Write, action: Action, registry_id: str) -> bytes:
+    """Returns the submission of an act that is valid whenever its request is."""
+    interval_ms = (write.expires_at_ms - MAX_LIFETIME_MS, write.expires_at_ms)
+    argument = {Action.HOLD: b"", Action.LIFT: U32(write.version), Action.TRANSFER: U32(write.to)}
+    payload_length = 42 + len(argument[action])
+    act = (EXTENSION, payload_length, 11, write.version, action, write.receipt)
+    deal = ACT.pack(*interval_ms, write.nonce, 0, 1, write.signer, 1, *act) + argument[action]
+    legs = [
+        (0, write.signer, [deal[-payload_length - 5 :]], derive_delegate_key(write.signer, index))
+        for index in OFFICER_INDEXES[: 1 + write.is_confirmed]
+    ]
+    return encode_submission(deal, legs, registry_id)
+
+
+def encode_submission(
+    deal: bytes, legs: list[tuple[int, int, list[bytes], Ed25519PrivateKey]], registry_id: str
+) -> bytes:
+    """`legs` has the index, the account, the operations and the key of each signature."""
     leg_header = encode_extension(b"\3" + compute_hash(b"vidalia/deal/v1" + deal))
-    legs = [(write.signer, [leg_header, transfer]), (confirmer, [leg_header])]
     entries = []
-    for index, (account, operations) in enumerate(legs[: 1 + write.is_confirmed]):
-        header = HEADER.pack(1, 0, account, LEG_EXPIRY_MS, index, len(operations))
-        fields = sign_body(header + b"".join(operations), registry_id, derive_account_key(account))
+    for index, account, operations, key in legs:
+        header = HEADER.pack(1, 0, account, LEG_EXPIRY_MS, index, 1 + len(operations))
+        fields = sign_body(header + leg_header + b"".join(operations), registry_id, key)
         entries.append(bytes([index]) + b"".join(fields))
-    return encode_extension(b"\0" + U32(len(entries)) + b"".join(entries) + deal)
+    return encode_extension(b"\0" + U32(len(entries)) + b"".join(sorted(entries)) + deal)
 
 
 def sign_write(write: Write, registry_id: str, key: Ed25519PrivateKey | None = None) -> bytes:
@@ -105,7 +164,9 @@ def sign_write(write: Write, registry_id: str, key: Ed25519PrivateKey | None = N
     body = BODY.pack(*header, 1, write.operation, write.receipt, write.version)
     if write.operation != Operation.RELEASE:
         body += U32(write.to)
-    if write.confirmer is not None:
+    if write.action is not None:
+        body = body[: HEADER.size] + encode_act(write, write.action, registry_id)
+    elif write.confirmer is not None:
         transfer = body[HEADER.size :]
         body = body[: HEADER.size] + encode_sale(write, write.confirmer, transfer, registry_id)
     public_key, _, signature = sign_body(body, registry_id, key)
@@ -122,10 +183,18 @@ def decode_write(body: bytes) -> Write:
     if operation != EXTENSION:
         to = int.from_bytes(body[BODY.size :], "little")
         return Write(Operation(operation), receipt, version, signer, to, expires_at_ms, nonce)
-    *_, receipt, version, to, confirmer, _ = SALE.unpack(body[-SALE.size :])
-    is_confirmed = len(body) - HEADER.size - SALE.size >= 2 * LEG_SIGNATURE_BYTES
-    fields = (receipt, version, signer, to, expires_at_ms, nonce, confirmer, is_confirmed)
-    return Write(Operation.TRANSFER, *fields)
+    payload = body[HEADER.size + 6 :]
+    signature_count = int.from_bytes(payload[:4], "little")
+    deal = payload[4 + signature_count * LEG_SIGNATURE_BYTES :]
+    if len(deal) == SALE.size:
+        *_, receipt, version, to, confirmer, _ = SALE.unpack(deal)
+        action = None
+    else:
+        *_, version, action_index, receipt = ACT.unpack_from(deal)
+        to, confirmer = int.from_bytes(deal[ACT.size :], "little"), None
+        action = Action(action_index)
+    fields = (receipt, version, signer, to, expires_at_ms, nonce, confirmer, signature_count == 2)
+    return Write(Operation.TRANSFER, *fields, action)
 
 
 def decode_request(encoding: bytes, registry_id: str) -> Request:
@@ -138,16 +207,55 @@ def decode_request(encoding: bytes, registry_id: str) -> Request:
         Ed25519PublicKey.from_public_bytes(public_key).verify(signature, message)
     except InvalidSignature:
         has_valid_signature = False
-    has_signer_key = public_key == derive_account_key(write.signer).public_key().public_bytes_raw()
-    return Request(request_id.hex(), write, has_valid_signature, has_signer_key)
+    keys = [derive_account_key(write.signer)]
+    keys += [derive_delegate_key(write.signer)] * (write.operation != Operation.PLEDGE)
+    has_permitted_key = public_key in [key.public_key().public_bytes_raw() for key in keys]
+    return Request(request_id.hex(), write, has_valid_signature, has_permitted_key)
 
 
-def execute_request(state: ReceiptState, request: Request) -> tuple[str, ReceiptState]:
-    """Returns the outcome and the next state, for an active receipt and existing accounts."""
+def execute_act(
+    state: ReceiptState, write: Write, range_ms: tuple[int, int]
+) -> tuple[str, ReceiptState]:
+    if not write.is_confirmed:
+        return "wrong_key", state
+    if write.action == Action.LIFT:
+        if not isinstance(state, HeldState):
+            return "not_holder", state
+        if write.version != state.version:
+            return "version_conflict", state
+        return "committed", state.end_hold(state.former.holder)
+    former = state.former if isinstance(state, HeldState) else state
+    recipient = write.to if write.action == Action.TRANSFER else None
+    due_range_ms = (range_ms[0] + REGISTRAR_DELAY_MS, range_ms[1] + REGISTRAR_DELAY_MS)
+    fields = (state.version + 2, former, recipient, due_range_ms)
+    return "committed", HeldState(LEDGER_ACCOUNT, LEDGER_ACCOUNT, *fields)
+
+
+def execute_due_acts(states: set[ReceiptState], timestamp_ms: int) -> set[ReceiptState]:
+    """Returns what `states` can be once a block with `timestamp_ms` has started."""
+    results = set(states)
+    for state in states:
+        if isinstance(state, HeldState) and state.recipient is not None:
+            if state.due_range_ms[0] <= timestamp_ms:
+                results.add(state.end_hold(state.recipient))
+            if state.due_range_ms[1] <= timestamp_ms:
+                results.remove(state)
+    return results
+
+
+def execute_request(
+    state: ReceiptState, request: Request, range_ms: tuple[int, int]
+) -> tuple[str, ReceiptState]:
+    """Returns the outcome and the next state, for an active receipt and existing accounts.
+
+    `range_ms` has the earliest and the latest timestamp that the request's block can have.
+    """
     write = request.write
+    if write.action is not None:
+        return execute_act(state, write, range_ms)
     is_release = write.operation == Operation.RELEASE
     rejections = {
-        "wrong_key": not request.has_signer_key,
+        "wrong_key": not request.has_permitted_key,
         "not_pledgee": is_release and write.signer != state.pledgee,
         "not_holder": not is_release and write.signer != state.holder,
         "pledged": not is_release and state.pledgee is not None,

@@ -27,6 +27,7 @@ class RecordOptions:
     partition: tuple[int, int]
     timeout_ms: int
     deal_fraction: float
+    has_authorities: bool
 
 
 async def record_run(header: Header, options: RecordOptions, output_file: Path) -> None:
@@ -60,7 +61,10 @@ async def run_phases(client: Client, options: RecordOptions) -> Trailer:
 
     pollers = [tasks.create_task(follow_periods()), tasks.create_task(poll_operators(client))]
     end_ms = start_ms + options.duration_ms
-    workloads = [ReceiptWorkload(client, proof, end_ms, options.deal_fraction) for proof in proofs]
+    workloads = [
+        ReceiptWorkload(client, proof, end_ms, options.deal_fraction, options.has_authorities)
+        for proof in proofs
+    ]
     mean_interval_ms = 1000 * len(workloads) / options.steps_per_second
     await asyncio.gather(*(workload.run_steps(mean_interval_ms) for workload in workloads))
 

@@ -9,7 +9,14 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from .evidence import Evidence
-from .ledger import ReceiptState, Request, execute_request, get_receipt_state
+from .ledger import (
+    LEDGER_ACCOUNT,
+    ReceiptState,
+    Request,
+    execute_due_acts,
+    execute_request,
+    get_receipt_state,
+)
 
 END_OF_BLOCK_INDEX = 2**64
 
@@ -42,11 +49,14 @@ def collect_observations(evidence: Evidence) -> dict[int, list[Observation]]:
     return observations
 
 
-def expand_states(states: set[ReceiptState], requests: list[Request]) -> set[ReceiptState]:
-    """Returns the states that any subset of `requests` can produce from `states`."""
+def expand_states(
+    states: set[ReceiptState], requests: list[Request], range_ms: tuple[int, int]
+) -> set[ReceiptState]:
+    """Returns the states that due acts and any subset of `requests` can produce in `range_ms`."""
+    states = states | execute_due_acts(states, range_ms[1])
     for request in sorted(requests, key=lambda request: request.write.version):
-        states = states | {execute_request(state, request)[1] for state in states}
-    return states
+        states = states | {execute_request(state, request, range_ms)[1] for state in states}
+    return execute_due_acts(states, range_ms[1])
 
 
 def find_mismatches(evidence: Evidence) -> Iterator[tuple[Observation, str]]:
@@ -64,14 +74,23 @@ def find_mismatches(evidence: Evidence) -> Iterator[tuple[Observation, str]]:
                 if evidence.first_sent_ms[request.id] <= observation.received_ms
                 and request.write.is_executable(previous_timestamp_ms, observation.timestamp_ms)
             ]
-            possible_states = expand_states(states, candidates)
+            range_ms = (previous_timestamp_ms, observation.timestamp_ms)
+            possible_states = expand_states(states, candidates, range_ms)
             previous_timestamp_ms = observation.timestamp_ms
             if isinstance(observation.content, ReceiptState):
-                states = {observation.content}
-                is_possible = observation.content in possible_states
+                states = {
+                    state
+                    for state in possible_states
+                    if get_receipt_state(vars(state)) == observation.content
+                }
+                is_possible = bool(states)
+                # The proof of a held receipt lacks the state that follows the hold.
+                if observation.content.holder != LEDGER_ACCOUNT:
+                    states = {observation.content}
             else:
                 request, actual_outcome = observation.content
-                results = (execute_request(state, request) for state in possible_states)
+                range_ms = (observation.timestamp_ms, observation.timestamp_ms)
+                results = (execute_request(state, request, range_ms) for state in possible_states)
                 states = {state for outcome, state in results if outcome == actual_outcome}
                 is_possible = bool(states)
             if possible_states and not is_possible:

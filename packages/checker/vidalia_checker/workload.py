@@ -8,12 +8,17 @@ from dataclasses import replace
 
 from .client import Client
 from .ledger import (
+    LEDGER_ACCOUNT,
+    REGISTRAR_ACCOUNT,
+    REGISTRAR_DELAY_MS,
+    Action,
     Operation,
     Request,
     Write,
     corrupt_signature,
     decode_request,
     derive_account_key,
+    derive_delegate_key,
     execute_request,
     get_receipt_state,
     sign_write,
@@ -29,9 +34,15 @@ DAY_MS = 86_400_000
 
 class ReceiptWorkload:
     def __init__(
-        self, client: Client, initial_proof: Json, end_ms: int, deal_fraction: float
+        self,
+        client: Client,
+        initial_proof: Json,
+        end_ms: int,
+        deal_fraction: float,
+        has_authorities: bool,
     ) -> None:
         self.deal_fraction = deal_fraction
+        self.has_authorities = has_authorities
         self.client = client
         self.transport = client.transport
         self.end_ms = end_ms
@@ -47,13 +58,16 @@ class ReceiptWorkload:
 
     async def run_steps(self, mean_interval_ms: float) -> None:
         steps = [self.send_valid, self.send_race, self.send_rejected, self.send_unexecutable]
+        steps += [self.send_delegated, self.send_act]
+        weights = [70, 12, 13, 5] + [50 * self.has_authorities] * 2
         while True:
             await sleep_until(
                 min(self.end_ms, get_time_ms() + random.expovariate(1 / mean_interval_ms))
             )
             if get_time_ms() >= self.end_ms:
                 return
-            await random.choices(steps, weights=[70, 12, 13, 5])[0]()
+            is_held = self.state.holder == LEDGER_ACCOUNT
+            await (self.send_act if is_held else random.choices(steps, weights)[0])()
             if self.past_requests and random.random() < 0.3:
                 self.replay_request(random.choice(self.past_requests))
             if random.random() < 0.1:
@@ -83,6 +97,24 @@ class ReceiptWorkload:
     async def send_valid(self) -> None:
         encoding = sign_write(self.create_write(), self.registry_id)
         await self.submit_requests([encoding], copy_count=3 if random.random() < 0.2 else 1)
+
+    async def send_delegated(self) -> None:
+        write = replace(self.create_write(), confirmer=None)
+        key = derive_delegate_key(write.signer)
+        await self.submit_requests([sign_write(write, self.registry_id, key)])
+
+    async def send_act(self) -> None:
+        write = replace(
+            self.create_write(),
+            operation=Operation.TRANSFER,
+            signer=REGISTRAR_ACCOUNT,
+            confirmer=None,
+            is_confirmed=random.random() < 0.85,
+            action=random.choice(list(Action)),
+        )
+        if write.action == Action.LIFT and random.random() < 0.2:
+            write = replace(write, version=write.version ^ 1)
+        await self.submit_requests([sign_write(write, self.registry_id)])
 
     async def send_race(self) -> None:
         writes = [self.create_write() for _ in range(random.randint(2, 3))]
@@ -156,20 +188,28 @@ class ReceiptWorkload:
         self.unknown_requests.update(zip(encodings, requests, strict=True))
         for encoding, acknowledgment in zip(encodings, acknowledgments, strict=True):
             self.record_outcome(encoding, acknowledgment)
+        action = requests[0].write.action
+        delay_ms = REGISTRAR_DELAY_MS * (action == Action.TRANSFER)
         if not all(acknowledgments):
-            min_period = expiry_ms // PERIOD_MS
-            if proof := await self.client.fetch_proof(self.receipt, min_period, self.end_ms):
-                self.state = get_receipt_state(proof["receipt"])
-                await self.fetch_missing_acknowledgments(self.state.version, self.end_ms)
+            await self.refresh_state(expiry_ms + delay_ms)
             for encoding in encodings:
                 self.replay_request(encoding)
             return
+        timestamp_ms = acknowledgments[0]["block"]["record"]["timestamp_ms"]
         for request, acknowledgment in zip(requests, acknowledgments, strict=True):
             if acknowledgment["result"]["outcome"] == "committed":
-                _, self.state = execute_request(self.state, request)
+                _, self.state = execute_request(self.state, request, (timestamp_ms, timestamp_ms))
         if random.random() < 0.4:
-            min_period = acknowledgments[0]["block"]["record"]["timestamp_ms"] // PERIOD_MS
+            min_period = timestamp_ms // PERIOD_MS
             self.transport.start_calls("proof", {"receipt": self.receipt, "min_period": min_period})
         height = max(item["block"]["record"]["height"] for item in acknowledgments)
         query = random.choice([{"min_height": height}, {"nonce": secrets.token_hex(32)}])
         self.transport.start_calls("block_proof", {"receipts": [self.receipt], **query})
+        if action is not None:
+            await self.refresh_state(timestamp_ms + delay_ms)
+
+    async def refresh_state(self, time_ms: int) -> None:
+        """Sets `state` from a proof of the period of `time_ms`, or of a later one."""
+        if proof := await self.client.fetch_proof(self.receipt, time_ms // PERIOD_MS, self.end_ms):
+            self.state = get_receipt_state(proof["receipt"])
+            await self.fetch_missing_acknowledgments(self.state.version, self.end_ms)
