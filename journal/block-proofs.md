@@ -94,6 +94,9 @@ Ten operators, 4 million receipts, 21,000 proofs a second for 15 s, which need 1
 Beside the tenfold load, the acknowledgment's p99 was 388 ms, against 378 ms. In the last row it was 541 ms, on a busier machine and with 6,000 proofs a second at each operator.
 That the two real mirrors lacked bandwidth is an inference: their machines were not sampled.
 
+With ten mirrors (8f9ce2fa), all 3,125,760 proofs of 125,000 a second verified, at a p99 of 1.6 to 2.1 s. The writes' block proofs took 730 ms at p99 on the worst driver, and their
+acknowledgments 661 ms. No run without reads used those machines.
+
 ## A new client
 
 With block proofs, a cold job over HTTPS still took 1.8 s at p99 with a third of the operators frozen, and 36 connections. Before its first
