@@ -26,9 +26,13 @@ pub(super) fn list_delegate_keys() -> [SigningKey; 2] {
 }
 
 impl Cluster<'_> {
-    /// Has each member propose the appointment until its state lists that as closed.
+    /// Has each member propose the appointment until its state lists that as closed, or an act has
+    /// committed. A second appointment would cancel pending acts, which the model does not know.
     pub(super) fn advance_appointment(&mut self) -> Result<(), Violation> {
-        if !self.scenario.has_registrar() || self.queue.now_ms < self.writes.next_appointment_ms {
+        if !self.scenario.has_registrar()
+            || self.queue.now_ms < self.writes.next_appointment_ms
+            || self.checker.get_authorities().state.is_appointed
+        {
             return Ok(());
         }
         self.writes.next_appointment_ms = self.queue.now_ms + PROPOSAL_INTERVAL_MS;
