@@ -181,3 +181,7 @@ proofs under the last signed block gain on real machines what they do in the sim
 
 Do smaller batches, fewer TCP acknowledgments, slack in the deadlines and the clients' new retries bring 41015, 463756 and a new scenario (622436) within 3 s? Do mirrors on their own machines serve
 125,000 proofs a second without delaying the writes, and do unpaced rounds hold 75,000 transfers a second?
+
+## The seventh question
+
+Do the remaining known scenarios (9008, 201, 669832, 897209) hold now, and does 41015 with block reads that leave a lagging operator? Why does a restart of all take 19 s on these machines and 8 s alone?
