@@ -41,3 +41,18 @@ A receiver that has just loaded a snapshot can still lack such a key for 128 blo
 | The receiver's current one | Rejected on paper. One account that rotates its key in every block and writes to every lane would make all operators fetch all batches. |
 | The current one, with a short fingerprint to choose among recent ones | Rejected on paper. The account's owner can find colliding keys. |
 | **That at a height which the batch names** | Chosen. The ledger keeps the replaced keys of 512 blocks, and whole keys in place of prefixes: 20 bytes more for each account. |
+
+## On 100 machines
+
+Scenario 41015, one run each, on different machines: the first had no IFMA and the second all had it, which does not affect packets. Both changes landed between the runs, with fewer batches
+(4.6 to 6 a second in a lane, not 5 to 9) and changes to clients and deadlines, so **their gains were not measured one by one**. Figures are of the median honest machine.
+
+| | Before (99e6d76d) | After (8f9ce2fa) |
+|---|---|---|
+| Packets a second, in and out | 19,100 | 12,200 |
+| Cores outside the operator | 1.11 | 0.74 |
+| Bytes sent, MB/s | 10.3 | 6.2 |
+| Acknowledgment in the first burst, p50; p99 of its worst 2 s | 2.2; 3.2 s | 1.3; 1.7 s |
+| Block proof p99 of the run | 5.4 s | 5.1 s |
+
+No batch failed to unpack. The p99 hardly moved, because it now comes from one machine that lost 1.8 cores to its host and whose share every signature needed; see [unpaced-rounds.md](unpaced-rounds.md#verification-that-nobody-needs).

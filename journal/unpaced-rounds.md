@@ -73,3 +73,15 @@ The window does not grow while the capacity is limited, because rounds are then 
 
 Once commits took over 2 s on real machines, 35 to 45% of the lanes' requests were copies whose deferral had ended, and they kept the slowest machines saturated.
 The deferral now grows by the age that `f + 1` lanes reach, which faulty lanes alone cannot raise. In scenario 406 the median fell from 2.7 to 2.3 s, and the p99 did not (8.2 and 8.9 s).
+
+## Verification that nobody needs
+
+In scenario 41015 on 100 machines, one honest machine executed up to 1.9 s late, and every signature waited for it. For six seconds it kept one or two threads verifying and cast one vote.
+A member whose execution is behind verified any proposal that was still open after 150 ms, and all rounds took longer than that. It now waits 1.5 recent rounds, and at most 400 ms.
+
+Block proof p99 in seconds of six simulated scenarios, one run each. The change has not run on real machines.
+
+| | 403 | 406 | 410 | 41015 | 463756 | 669832 |
+|---|---|---|---|---|---|---|
+| 150 ms | 4.2 | 5.1 | 3.8 | 2.9 | 1.6 | 2.0 |
+| **1.5 rounds** | 4.2 | 5.1 | 3.8 | 2.5 | 1.6 | 2.2 |

@@ -84,11 +84,16 @@ fn sign_on_time_in_every_seed_with_half_of_the_cpu_time() {
 #[test]
 #[should_panic(expected = "known issue: a starved CPU makes a period late")]
 fn sign_on_time_with_a_tenth_of_a_core() {
-    let report = run_case("healthy", 7, |test| test.hardware.cpu_millicores = 100);
-    assert!(
-        report.compute_max_lag_ms(..) <= MAX_CHECKPOINT_LAG_MS,
-        "known issue: a starved CPU makes a period late: {report}"
-    );
+    // Any change of the order of events moves the late periods to other seeds.
+    for seed in 0..20 {
+        let report = run_case("healthy", 7, |test| {
+            (test.seed, test.hardware.cpu_millicores) = (seed, 100)
+        });
+        assert!(
+            report.compute_max_lag_ms(..) <= MAX_CHECKPOINT_LAG_MS,
+            "known issue: a starved CPU makes a period late: {report}"
+        );
+    }
 }
 
 #[test]

@@ -91,12 +91,16 @@ impl Consensus {
     }
 
     /// Returns how long the batches of a new proposal wait for the window. An operator whose execution
-    /// is behind verifies only for a round that needs its vote: one that is slow, or follows a
-    /// certificate with that vote.
+    /// is behind verifies only for a round that needs its vote: one that is slower than the recent
+    /// ones, or follows a certificate with that vote.
     pub(super) fn get_verification_delay_ms(&self) -> u64 {
         let signers = self.chain.highest.votes.signers;
         let was_needed = (self.context.own_member).is_some_and(|own| signers >> own & 1 == 1);
-        u64::from(self.is_execution_behind() && !was_needed) * self.context.timing.slow_round_ms
+        let timing = &self.context.timing;
+        let delay_ms = (self.capacity.block_interval_ms * 3 / 2)
+            .min(timing.timeout_ms * 2 / 3)
+            .max(timing.slow_round_ms);
+        u64::from(self.is_execution_behind() && !was_needed) * delay_ms
     }
 
     pub(super) fn start_verification(&mut self, now: Now) {
@@ -208,7 +212,9 @@ impl Consensus {
         }
         let parent_ms = std::mem::replace(&mut self.last_timestamp_ms, commit.block.timestamp_ms);
         let interval_ms = commit.block.timestamp_ms.saturating_sub(parent_ms);
-        self.capacity.record_block(&self.context, interval_ms);
+        if parent_ms > 0 {
+            self.capacity.record_block(&self.context, interval_ms);
+        }
         let allowance = self.context.limits.compute_allowance(interval_ms);
         let is_full = byte_count >= allowance
             || commit.batches.len() == MAX_BLOCK_BATCHES

@@ -26,7 +26,7 @@ pub(crate) struct Capacity {
     /// Until when unusually slow writes count as saturation.
     slow_write_end_ms: u64,
     /// A moving average of the time between the timestamps of committed blocks.
-    block_interval_ms: u64,
+    pub block_interval_ms: u64,
     /// Since when verification or execution has been behind.
     queue_start_ms: Option<u64>,
     /// Whether work waits for this operator's processors or disk.

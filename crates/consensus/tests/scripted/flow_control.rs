@@ -389,6 +389,21 @@ fn vote_for_unreported_batches_only_in_a_slow_round_while_execution_is_behind() 
 }
 
 #[test]
+fn verify_no_proposal_in_a_round_of_the_usual_length_while_execution_is_behind() {
+    let mut harness = Harness::start_fresh(3);
+    harness.is_execution_stalled = true;
+    let parent = harness.extend_chain(None, 10, 300);
+    for sequence in 1..=3 {
+        harness.deliver_message(1, Body::Batch(build_large_batch(1, sequence)));
+    }
+    let block = propose_batches(&mut harness, Some(&parent), 3);
+    harness.advance_time(390);
+    assert!(!harness.take_votes().contains(&build_vote(&block)));
+    harness.advance_time(20);
+    assert_eq!(harness.take_votes(), [build_vote(&block)]);
+}
+
+#[test]
 fn commit_waiting_batches_without_verifying_them_unless_their_payload_differs() {
     let mut harness = Harness::start_with_rate(3, RATE);
     harness.is_verifier_stalled = true;
