@@ -29,6 +29,9 @@ so that applies only while blocks are under 90 ms apart. A second concurrent job
 On 100 machines without IFMA, before that last change, the operators took 322; 481 ms in stages of 40, 74, 63, 63, 67 and 12, and the worst driver's acknowledgment took 366; 578 ms.
 The slowest requests waited for the leader's verification. Early shares were not needed for 0.6 s, and would not reach 0.4 s.
 
+At 75,000 a second for 30 s on 100 machines with IFMA, rounds took 114 ms in place of 194, and the block proof's p99 was 1.02 to 1.05 s on five drivers. The sixth sent
+292 ms late at p99 and measured 2.67 s. That build also had packed batches and changes to execution and to clients.
+
 Rejected on paper: an empty block after each paced one. It signs no more blocks than before, but the cycle exceeds 100 ms under any outer leader.
 
 ## The hold time hardly matters
