@@ -49,6 +49,17 @@ The last row shows that leader changes are no longer what the simulated tail con
 | Votes to all peers, so that the leader's time stops while no quorum has voted | The only sound evidence that we found. But a faulty leader could then add a relay to every round, and five such successors no longer fit into 3 s. |
 | Slack for views before the first commit | The view that times out at each start then counted as a faulty successor, and six stalling leaders made a period late. |
 
+## Seeds that nobody had seen
+
+`load scenario --seeds 81001,...,81012` with 25 operators. The second column has every change up to 0de04eb3, those of flow control and of the clients included.
+
+| | 158b9469 | 0de04eb3 |
+|---|---|---|
+| Block proof p99: geometric mean; worst | 3.7 s; 11.4 s | 3.1 s; 7.4 s |
+| Seeds within 3 s | 7 | 6 |
+| Honest leaders replaced | 37 | 30 |
+| Greatest lag of a period | 3.2 s | 3.6 s; two seeds exceed 3 s |
+
 ## On 100 machines
 
 One run each, on other machines each time, so the columns also differ in their hosts. The p99 is that of a block proof at the worst driver. Other changes of flow control and of the clients came in between.
