@@ -31,12 +31,16 @@ enum Mutation {
     OmitEndorsement,
     /// An endorsement bounds all blocks, and not only restart blocks.
     BoundByEndorsement,
+    /// An introduction needs no group signature.
+    AcceptUnprovedCommittee,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Violation {
     LostBlockAccepted,
     SupersededRestartFollowed,
+    /// Member 0 accepts certificates of a committee that has not taken over.
+    UnprovedEpochAccepted,
     /// Member 0 cannot fetch what the honest members need it to hold.
     Stall,
 }
@@ -52,6 +56,8 @@ enum Step {
     WipeData(usize),
     ReceiveReport(usize),
     ReceiveFalseReport(RestartId),
+    /// Member 0 gets a proof of the next committee, from anyone and at any time.
+    ReceiveIntroduction,
     /// Member 0 commits a block that its clock calls recent, and all reports then expire.
     BecomeCurrent,
 }
@@ -118,6 +124,7 @@ impl Model {
         let numbers = 1..=DOCUMENT_COUNT - u16::from(self.has_switch);
         let mut steps = vec![Step::BecomeCurrent, Step::WipeData(0), Step::WipeData(1)];
         steps.push(Step::RecordCommit);
+        steps.extend(self.has_switch.then_some(Step::ReceiveIntroduction));
         for index in 0..HONEST_COUNT {
             steps.extend([Step::RestartProcess(index), Step::ReceiveReport(index)]);
             steps.extend(self.has_switch.then_some(Step::Switch(index)));
@@ -216,6 +223,11 @@ impl Model {
             Step::ReceiveFalseReport(id) => {
                 self.receive_false_report(&mut next.members[0].guard, id)
             }
+            Step::ReceiveIntroduction => {
+                let is_forged = self.mutation == Some(Mutation::AcceptUnprovedCommittee);
+                (state.handover_number.is_some() || is_forged).then_some(())?;
+                next.members[0].set_committee(NEXT_EPOCH_ID.epoch)
+            }
             Step::BecomeCurrent => {
                 state.members[0].data_id?;
                 next.reporter_bits = 0;
@@ -252,6 +264,9 @@ impl Model {
             Violation::SupersededRestartFollowed => (1..state.complete_number).any(|number| {
                 !member.has_applied(number) && member.guard.may_follow_restart(build_id(number))
             }),
+            Violation::UnprovedEpochAccepted => {
+                state.handover_number.is_none() && member.guard.may_accept_id(NEXT_EPOCH_ID)
+            }
             Violation::Stall => self.is_stalled(state),
         }
     }
@@ -281,7 +296,12 @@ fn check_all_properties(has_switch: bool) {
         has_switch,
         mutation: None,
     };
-    let result = model.search_states(&[LostBlockAccepted, SupersededRestartFollowed, Stall]);
+    let result = model.search_states(&[
+        LostBlockAccepted,
+        SupersededRestartFollowed,
+        UnprovedEpochAccepted,
+        Stall,
+    ]);
     println!("{} states", result.unwrap());
 }
 
@@ -310,9 +330,13 @@ fn refute_each_weakening() {
             Violation::SupersededRestartFollowed,
         ),
         (Mutation::BoundByEndorsement, Violation::Stall),
+        (
+            Mutation::AcceptUnprovedCommittee,
+            Violation::UnprovedEpochAccepted,
+        ),
     ] {
         let model = Model {
-            has_switch: false,
+            has_switch: mutation == Mutation::AcceptUnprovedCommittee,
             mutation: Some(mutation),
         };
         let result = model.search_states(&[expected]);

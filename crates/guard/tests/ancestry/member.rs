@@ -100,7 +100,7 @@ impl Member {
         self.data_id == Some(id) && self.signed.get_restart_id() == id && self.get_last_id() == id
     }
 
-    fn set_committee(&mut self, epoch: Epoch) {
+    pub fn set_committee(&mut self, epoch: Epoch) {
         COMMITTEES.with(|committees| self.guard.set_committee(&committees[epoch.0 as usize - 1]));
     }
 
