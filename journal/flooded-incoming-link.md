@@ -11,6 +11,6 @@ seeds, the longest lags were 3.7, 4.2 and 6.6 s, and five or six honest leaders 
 that obeys TCP's flow control, which a faulty host need not. The limit has to be in the network before the link.
 
 Closing connections that carry unrequested bytes would pass the simulated case, whose senders obey TCP, and would stop no real
-attacker, who need not even be a member. The case is therefore listed with the assumptions.
+attacker, who need not even be a member. A flood by outsiders is therefore an assumption. One by members stays a known issue, because the receiver can tell unrequested data from requested.
 
-**Test.** `keep_committing_while_faulty_peers_flood_the_incoming_link_of_each_leader` shows the effect.
+**Tests.** `sign_on_time_while_faulty_peers_flood_the_incoming_link_of_each_leader` is expected to fail, and `keep_committing_while_faulty_peers_flood_the_incoming_link_of_each_leader` shows the effect.

@@ -109,6 +109,18 @@ fn keep_leader_and_latency_while_faulty_peers_flood_it_with_requests() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: faulty peers can saturate the incoming link")]
+fn sign_on_time_while_faulty_peers_flood_the_incoming_link_of_each_leader() {
+    for seed in 0..6 {
+        let report = run_case("response-flood", 16, |test| test.seed = seed);
+        assert!(
+            report.compute_max_lag_ms(..) <= MAX_CHECKPOINT_LAG_MS,
+            "known issue: faulty peers can saturate the incoming link: {report}"
+        );
+    }
+}
+
+#[test]
 fn keep_committing_while_faulty_peers_flood_the_incoming_link_of_each_leader() {
     let reports = [0, 1].map(|seed| run_case("response-flood", 16, |test| test.seed = seed));
     for report in &reports {
