@@ -37,7 +37,7 @@ its connections, all healthy.
 - At 450 jobs a second the benchmark's relays exhausted this machine's 20,000 descriptors, twice. The cause was not found; saturated
   processes that draw hedges are suspected. At 250 a second no job failed.
 
-The final figures are in `docs/performance/https.md`.
+The final figures are in `journal/figures-https.md`.
 
 ## Handshakes against latency
 

@@ -1,7 +1,7 @@
 # Comparing with peers
 
 **Problem.** The peers' figures came from other programs and runs, on a machine whose speed varies by
-2 times. `benchmarks/peers` runs both sides in one program; `docs/performance/peers.md` has the results.
+2 times. `benchmarks/peers` runs both sides in one program; `journal/figures-peers.md` has the results.
 
 ## QMDB
 

@@ -58,7 +58,7 @@ A part has no record before its split. Reporting the parent's holder would count
 A false id shows only in its page. Trying the next operator would let 33 of them cost one download each,
 so the second attempt uses a list on which `f + 1` agree. Always agreeing would cost 34 lists.
 
-The first version met the targets, so nothing was tuned: [docs/performance/portfolios.md](figures-portfolios.md)
+The first version met the targets, so nothing was tuned: [journal/figures-portfolios.md](figures-portfolios.md)
 has all runs, with the server at 0f0c58c and a load average of 65 to 105. The server merges single proofs,
 and so hashes a shared terms group once for each receipt; that is the first thing to remove.
 

@@ -1,6 +1,6 @@
 # The read path
 
-**Problem.** A 2-core operator must serve 1,500 checkpoints and 900 proofs a second beside 30,000 writes, and no rate of reads may delay signing. Nothing generated read load, so neither had been tested. The setup below is that of `docs/performance/reads.md`, at load averages of 30 to 150.
+**Problem.** A 2-core operator must serve 1,500 checkpoints and 900 proofs a second beside 30,000 writes, and no rate of reads may delay signing. Nothing generated read load, so neither had been tested. The setup below is that of `journal/figures-reads.md`, at load averages of 30 to 150.
 
 ## Overload
 

@@ -59,7 +59,7 @@ quietest batch of runs that alternated with the previous row.
 | Hints for the square roots of keys: on a hit; on a miss, with its page fault | 8.0 to 7.1; to 8.4 | 1,024 |
 | Intermediate values of an addition in a reused buffer | 7.1 to 6.3 | 1,024 |
 
-`docs/performance/peers.md` has the final comparison and the roofline. One key for a whole batch of 1,024 took 4.4 us
+`journal/figures-peers.md` has the final comparison and the roofline. One key for a whole batch of 1,024 took 4.4 us
 before the last two rows.
 
 - **A lane handles one 32-bit word of each scalar.** With four different points in the lanes, two could need the same

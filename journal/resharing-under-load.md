@@ -2,7 +2,7 @@
 
 ## Setup
 
-These runs precede the serving budget of [state-sync.md](state-sync.md#serving-and-snapshots-beside-consensus). [docs/performance/recovery.md](figures-recovery.md) has the current figures.
+These runs precede the serving budget of [state-sync.md](state-sync.md#serving-and-snapshots-beside-consensus). [journal/figures-recovery.md](figures-recovery.md) has the current figures.
 
 One process per operator on one shared 32-core machine, over loopback, with terms of 64 bytes. Other work ran on the machine during most runs, and the cluster had no reserved cores. Each row is a single run. Lag is the largest checkpoint lag, from the end of a period.
 

@@ -1,6 +1,6 @@
 # State sync
 
-**Problem.** A wiped operator needs 40 GB from peers of which a third lie or stall, while the ledger moves on and peers keep a snapshot for only four minutes. The target is 1.3 times the bytes divided by the link or disk rate. The setup of the measurements is in [docs/performance/recovery.md](figures-recovery.md); the machine was loaded throughout.
+**Problem.** A wiped operator needs 40 GB from peers of which a third lie or stall, while the ledger moves on and peers keep a snapshot for only four minutes. The target is 1.3 times the bytes divided by the link or disk rate. The setup of the measurements is in [journal/figures-recovery.md](figures-recovery.md); the machine was loaded throughout.
 
 ## Choices
 

@@ -9,7 +9,7 @@ The standard cluster is the smallest one on which a quorum, the leader's fan-out
 
 ## Method
 
-docs/performance/stages.md has the method. 100 machines of 3 cores, all with IFMA, of which the operator uses 2; five regions with round
+docs/benchmarks.md has the method. 100 machines of 3 cores, all with IFMA, of which the operator uses 2; five regions with round
 trips of 20 to 80 ms; 1,500-byte packets; 80 million receipts with 64 bytes of terms; six drivers of 6 cores in the middle region.
 *Loss* adds 1% loss, 10 ms of jitter and 200 Mbit/s; scenarios also cap the disk. Each column is one run. Times are ms, as p50; p99.
 

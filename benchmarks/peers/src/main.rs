@@ -1,4 +1,4 @@
-//! Compares Vidalia with published crates. `docs/performance/peers.md` has the results.
+//! Compares Vidalia with published crates. `docs/performance.md` has the results.
 
 mod consensus;
 mod report;

@@ -1,6 +1,6 @@
 //! Log events with the target `stage` for each step between a submission and its block signature.
 //!
-//! `scripts/stages/report.py` reads them; see `docs/performance/stages.md`. They derive from the core's
+//! `scripts/stages/report.py` reads them; see `docs/benchmarks.md`. They derive from the core's
 //! inputs and outputs, and cost nothing unless `VIDALIA_LOG` has `stage=trace`.
 
 use std::collections::{BTreeMap, VecDeque};

@@ -1,7 +1,8 @@
 //! Exhaustive search of restores and reboots at four operators, on the production `ChainGuard`.
 //!
 //! No two commits may conflict, and no complete restart document may omit a block that a quorum has
-//! signed. Shares and endorsements stay in flight for ever. `docs/protocol/witness.md` lists the bounds.
+//! signed. Shares and endorsements stay in flight for ever.
+//! `journal/model-check-searches.md` has the bounds.
 
 mod state;
 mod steps;
