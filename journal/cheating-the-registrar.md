@@ -41,3 +41,5 @@ Only read, not run: a holder can put one receipt beyond a hold by using 2^32 - 8
 Simulator seed 850000713 reported a delegate that outlived a rekey. The ledger was right: the workload had appointed the registrar a second time, which cancels pending acts, and the model has no governance. The workload now stops proposing once an act has committed.
 
 `refuse_reads_until_identity_files_name_the_new_peers` could pass through introductions alone. It now requires the new peers before any message arrives.
+
+`test_deliver_in_order_through_failures_and_crashes` met no forgery in 3 of 7 runs, and failed for that reason: its faulty operator had only answered a long poll. An operator now becomes the faulty one with its first false answer, and 12 of 12 runs passed.

@@ -36,7 +36,7 @@ def _falsify_answer(route: str, answer: JsonObject) -> None:
 
 
 class ByzantineProxies:
-    """For each route, the first `f` operators that a client asks are the faulty ones.
+    """For each route, the first `f` operators with an answer to falsify are the faulty ones.
 
     A fixed set would let a client that picks operators at random pass without meeting one.
     """
@@ -50,9 +50,9 @@ class ByzantineProxies:
         with self._lock:
             for route, faulty_urls in self._faulty_urls.items():
                 if route in path and len(faulty_urls | {api_url}) <= self._fault_limit:
-                    faulty_urls.add(api_url)
                     _falsify_answer(route, answer := json.loads(content))
                     if answer != json.loads(content):
+                        faulty_urls.add(api_url)
                         self.forgery_counts[route] += 1
                         return json.dumps(answer).encode()
         return content
