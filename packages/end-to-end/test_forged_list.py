@@ -65,7 +65,7 @@ def build_source(
 
 @pytest.mark.parametrize(
     ("language", "url_count", "account"),
-    [("javascript", 1, 86), ("python", 1, 87), ("javascript", 4, 88), ("python", 4, 89)],
+    [("javascript", 1, 95), ("python", 1, 87), ("javascript", 4, 88), ("python", 4, 89)],
 )
 def test_give_no_wrong_answer_on_word_of_operator_that_lists_only_itself(
     devnet: Devnet,

@@ -64,7 +64,7 @@ pub fn create_secrets(id: u16, rng: &mut ChaCha8Rng) -> (MemoryFileSystem, Opera
         OperatorId(id),
         "test",
         "test.invalid:1",
-        "http://test.invalid",
+        format!("http://operator-{id}.invalid"),
     );
     (directory, identity.unwrap())
 }

@@ -89,6 +89,16 @@ fn list_files(cluster: &TestCluster, operator: OperatorId, suffix: &str) -> Vec<
         .collect()
 }
 
+/// Returns the lowest block height in the files `log-NUMBER-START_END-...` of `operator`.
+fn find_first_sealed_height(cluster: &TestCluster, operator: OperatorId) -> Option<u64> {
+    let parse_start = |path: PathBuf| {
+        let name = path.file_name()?.to_str()?.strip_prefix("log-")?;
+        name.split(['-', '_']).nth(1)?.parse().ok()
+    };
+    let paths = list_files(cluster, operator, ".sealed");
+    paths.into_iter().filter_map(parse_start).min()
+}
+
 fn count_sealed_terms_files(cluster: &TestCluster) -> usize {
     let paths = list_files(cluster, TARGET, ".sealed");
     let is_terms_file = |path: &&PathBuf| path.to_string_lossy().contains("/terms-");
@@ -385,13 +395,14 @@ async fn rebuild_old_disk_from_pruning_peers_without_fetching_terms() {
     cluster
         .workspace
         .check_write(1, "transfer --receipt 1 --to 2", 0);
-    wait_for_height(&cluster, TARGET, get_height(&cluster).await + 100).await;
-    let is_pruned = async || {
-        let files = list_files(&cluster, PEER, "");
-        let logs = (files.iter()).filter(|path| path.to_string_lossy().contains("/log-"));
-        (logs.count() <= 5).then_some(())
-    };
-    wait_until("the peer has pruned its log", is_pruned).await;
+    let height = get_height(&cluster).await;
+    wait_for_height(&cluster, TARGET, height + 100).await;
+    // One peer that keeps the blocks after `old_disk` would make a snapshot unnecessary.
+    for peer in (0..TARGET.0).map(OperatorId) {
+        let is_pruned =
+            async || find_first_sealed_height(&cluster, peer).filter(|first| *first > height + 20);
+        wait_until("the peer has pruned its log", is_pruned).await;
+    }
 
     cluster.processes.kill_operators(&[TARGET]).unwrap();
     list_files(&cluster, TARGET, "")

@@ -167,7 +167,12 @@ async fn acknowledge_transfer_after_signing_outage_that_outlasts_the_result_wind
     let files = restart_without_shares(&mut cluster, &PEERS[..2]);
     let request = sign_transfer(&cluster, 1, get_unix_ms() + 50_000);
     let body = json!({"request": encode_hex(&request)});
-    let reply = post_json(&cluster, TARGET, "/v1/requests?wait_ms=0", body.clone()).await;
+    // The lane is closed while the operator does not vote, or the restarts delay its links.
+    let reply = wait_until("the lane is open", async || {
+        let reply = post_json(&cluster, TARGET, "/v1/requests?wait_ms=0", body.clone()).await;
+        (reply.status != 429).then_some(reply)
+    })
+    .await;
     assert_eq!(reply.status, 202, "{reply:?}");
     wait_until("the transfer has executed", async || {
         let receipt = cluster.get_path(TARGET, "/v1/receipts/1").await.json;
