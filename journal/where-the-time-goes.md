@@ -185,3 +185,6 @@ Do smaller batches, fewer TCP acknowledgments, slack in the deadlines and the cl
 ## The seventh question
 
 Do the remaining known scenarios (9008, 201, 669832, 897209) hold now, and does 41015 with block reads that leave a lagging operator? Why does a restart of all take 19 s on these machines and 8 s alone?
+
+On the same machines afterwards: does 75,000/s hold for 150 s, what commits under overload with and without 33 faulty, does the main job hold with 600 million receipts on a slow disk, and how long does the
+rebuild of one loaded operator take?
