@@ -49,8 +49,8 @@ an age of 900 ms, and starts again if another is issued meanwhile. The oldest th
 | The same with 3.2 million retired | 1.20, 1.20, 1.28 | 1.74, 1.79, 1.80 | 0 | 3.8 to 4.0 | 0.4 to 0.6 |
 | 0.2.0, 20 tickets a run | 6 to 8 | 26 to 34 | all | | |
 
-A site still issues one ticket for each acknowledgment. With one of 0.45 s, the simulation gives five such clerks 2.6 s at the median and 4.8 s at p99.
-Only a rule of execution that checks numbers would remove that.
+A site still issued one ticket for each acknowledgment. With one of 0.45 s, the simulation gave five such clerks 2.6 s at the median and 4.8 s at p99.
+[A rule of execution](#a-rule-of-execution-for-five-clerks) has replaced the delay.
 
 ## Portfolios
 
@@ -68,7 +68,31 @@ The 64 s for which operators keep a state are now the limit. The packages spend 
 
 A page of holdings without a period waited for a block that is dated 500 ms ahead. Only the first page needs that: it took 627 ms, and the next two 1.4 and 3.0 ms.
 
-## A rule of execution for five clerks (not built)
+## A rule of execution for five clerks
 
-The ledger could assign the serial if it knew that no ticket since the clerk's check has the same number. That needs a committed list of each site's last 64 number hashes, and an
-operation that names its hash and the checked serial. Every verifier of history takes the serial from the request today, and would change too.
+| Option | Verdict |
+|---|---|
+| The ledger assigns the serial | Rejected: every verifier of history takes the serial from the request. |
+| Requests for several serials, without a condition | Rejected: all of them commit if an operator orders them ascending. |
+| Those with a condition, checked against each site's last 64 number hashes in the system table | Rejected: a new record changes the leaves that every package decodes for proofs of absence. |
+| The same, checked against the terms | Rejected: execution reads no terms, and an operator votes before it has them all. |
+| The same, checked against derived requests in the result window | Chosen. No new state, snapshot format or proof. |
+
+An issue with the condition `NewNumber` derives two requests whose ids anyone can compute: "this serial has a known number" and "it has this fingerprint". A later
+condition needs the first and the absence of the second for each serial that its signer has not checked, at most 16. A plain issue, an import, or a block that has left
+the window lacks the first, so the condition fails and the clerk checks again. Splits take no serial. The fingerprint is the signer's claim: a key that can
+issue can already repeat a number.
+
+Rejected requests stay in the log, so a clerk of an idle site sends one, and the other seven only after `wrong_serial`. The command reports a rejection only when all have one.
+A signer that takes over 0.2 s signs one request for each check. Such a signer, the wallet, an import and the command of 0.2.0 still compete for one serial, and
+no longer does any clerk yield to them. A registry of version 3 rejects the condition at its index, and the command then repeats the issue without it.
+
+`scripts/measure-distant-clerks`: four operators, and proxies with a round trip of 80 ms that hold each submission for 200 ms more, because the kernel had no netem.
+Acknowledgments took 0.40 to 0.45 s. The operators and the new command were a debug build, the old command a release build; the load average was 33 to 105. Each time is that of a whole process.
+
+| Alternately, three runs | One ticket alone, s | Slowest of five at once, s | 50 by five clerks: median, s | Maximum, s | Over 2 s |
+|---|---|---|---|---|---|
+| Oldest first | 1.08, 1.16, 1.17 | 3.70, 3.78, 3.78 | 3.30, 3.49, 3.44 | 5.40, 6.30, 5.72 | 46, 46, 46 |
+| The condition | 0.99, 0.97, 1.02 | 1.52, 1.62, 1.52 | 0.89, 0.96, 0.97 | 1.52, 1.53, 1.74 | 0 |
+
+Six concurrent commands entered 30 numbers twice each, a tenth of the entries with 0.2.0: 30 receipts. That release verified a title and the change feed afterwards.

@@ -303,7 +303,7 @@ def test_describe_each_request_to_signer_command(user: User) -> None:
         assert not [name for name in call["variables"] if re.match("VIDALIA.*(PIN|PASS)", name)]
     purposes = ["probe"] * 2 + ["request"] * 2 + ["deal_leg"] + ["request"] * 4
     assert [call["purpose"] for call in calls] == purposes
-    transfer, _, leg, lock, submission, delegation, issuance = (
+    transfer, _, leg, lock, submission, delegation, condition = (
         call["request"]["operations"][-1] for call in calls[2:]
     )
     assert transfer == {"transfer": {"receipt": {"id": 0, "version": 0}, "to": 42}}
@@ -311,7 +311,9 @@ def test_describe_each_request_to_signer_command(user: User) -> None:
     assert list(lock["extension"]) == ["lock_deal"]
     assert submission["extension"]["submit_deal"]["deal"] == calls[4]["deal"]
     assert delegation["extension"]["add_delegate"]["operations"] == ["transfer"]
+    issuance, _ = calls[-1]["request"]["operations"]
     assert json.loads(issuance["issue"]["terms_text"])["receipt_number"] == "A-1"
+    assert condition["extension"]["new_number"]["first_serial"] == issuance["issue"]["serial"]
 
 
 def test_apply_policy_of_documented_signer(user: User) -> None:

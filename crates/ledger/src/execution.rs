@@ -164,9 +164,11 @@ impl Execution<'_> {
         let operations = request.body.operations.as_slice();
         let has_committed = |id: &RequestId| self.window.has_committed(id);
         let applied = (self.tables).apply_atomically(|tables| match request.body.signer {
-            Signer::Account(signer) => {
-                tables.apply_account_request((signer, &request.key), operations, &has_committed)
-            }
+            Signer::Account(signer) => tables.apply_account_request(
+                (signer, &request.key),
+                operations,
+                Some(&has_committed),
+            ),
             Signer::Operator(signer) => match operations {
                 [Operation::Governance(payload)] => governance
                     .apply_request(block, signer, &request.key, &payload.0, tables)

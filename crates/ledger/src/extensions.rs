@@ -43,7 +43,7 @@ pub(crate) struct Extensions {
     pub(crate) height: Height,
     pub(crate) timestamp_ms: u64,
     pub(crate) exclusions: Exclusions,
-    registry_id: RegistryId,
+    pub(crate) registry_id: RegistryId,
     /// Those since the last result, in order.
     pub(crate) inner_results: Vec<InnerResult>,
     /// The bytes of all inner requests of the block.

@@ -22,6 +22,7 @@ mod genesis;
 mod keys;
 mod ledger;
 mod locks;
+mod numbered_issues;
 mod operation_lists;
 mod operations;
 mod packing;

@@ -111,6 +111,7 @@ impl Tables {
             | Extension::WithdrawDeal(_)
             | Extension::Leg(_)
             | Extension::Act(_)
+            | Extension::NewNumber(_)
             | Extension::Derived(..) => return Err(Outcome::InvalidOperation),
         }
         Ok(None)

@@ -50,11 +50,12 @@ impl Tables {
         Some(result.err().unwrap_or(Outcome::Committed))
     }
 
+    /// Without `has_committed`, all conditions on earlier requests hold.
     pub(crate) fn apply_account_request(
         &mut self,
         (signer, key): (AccountId, &PublicKey),
         operations: &[Operation],
-        has_committed: &dyn Fn(&RequestId) -> bool,
+        has_committed: Option<&dyn Fn(&RequestId) -> bool>,
     ) -> Result<(), Rejection> {
         // `KeyCheckBudget` charges a committed request for one rotation.
         let rotations = operations.iter().filter(|operation| is_rotation(operation));
@@ -91,7 +92,7 @@ impl Tables {
             return (self.apply_operation(&signer, &key, operation))
                 .map_err(|outcome| (0, outcome));
         }
-        self.apply_account_request((id, key), operations, &|_| true)
+        self.apply_account_request((id, key), operations, None)
     }
 
     /// Returns `None` unless `operations` submit, lock or withdraw a deal.
@@ -123,8 +124,18 @@ impl Tables {
         &mut self,
         (id, key): (AccountId, &PublicKey),
         operations: &[Operation],
-        has_committed: &dyn Fn(&RequestId) -> bool,
+        has_committed: Option<&dyn Fn(&RequestId) -> bool>,
     ) -> Result<(), Rejection> {
+        if let [issue @ Operation::Issue(issuance), condition] = operations
+            && let Some(Extension::NewNumber(condition)) =
+                self.extensions.decode_operation(condition)
+        {
+            self.apply_signed_operations((id, key), std::slice::from_ref(issue), has_committed)?;
+            return (self
+                .extensions
+                .apply_number_condition(issuance, condition, has_committed))
+            .map_err(|outcome| (1, outcome));
+        }
         let signer = self.get_signer_account(id).ok_or((0, Outcome::WrongKey))?;
         let is_own_key = signer.key == *key || signer.recovery_key == Some(*key);
         if !is_own_key {
@@ -134,7 +145,7 @@ impl Tables {
             signer: &signer,
             key: if is_own_key { key } else { &signer.key },
             consenting: Consenting::Nobody,
-            has_committed,
+            has_committed: has_committed.unwrap_or(&|_| true),
         };
         let parts = self.apply_operation_list(context, operations)?;
         self.apply_part_operations(context, None, parts)?;

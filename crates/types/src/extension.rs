@@ -9,12 +9,15 @@ use serde::Serialize;
 use crate::{
     AccountId, Act, ByteString, Consent, Deal, DealId, Delegate, Height, INNER_EXPIRY_MS,
     LEDGER_ACCOUNT, Leg, MAX_DEAL_INTERVAL_MS, Operation, OrderCause, Permission, PublicKey,
-    RegistryId, RequestBody, RequestId, SignedDeal, Signer, compute_request_id, decode, encode,
+    RegistryId, RequestBody, RequestId, SignedDeal, Signer, SiteId, compute_request_id, decode,
+    encode,
     limits::{FORMAT_VERSION, MAX_OPERATIONS},
 };
 
 /// Longest loan reference.
 pub const MAX_REFERENCE_BYTES: usize = 128;
+/// Most serials between `NumberCondition::first_serial` and the serial of its issue.
+pub const MAX_UNCHECKED_SERIALS: u64 = 16;
 /// The key of a derived request. It has small order, so no account has it.
 pub const DERIVED_KEY: PublicKey = PublicKey([0; 32]);
 
@@ -35,6 +38,28 @@ pub enum Cause {
     SiteKeys(Height, u32),
     /// An act of the registrar, or its delayed effect.
     Order(OrderCause),
+    /// The site has issued this serial with a `NumberCondition`. One such request has its
+    /// fingerprint, and one has none. Neither has another operation.
+    Numbered(SiteId, u64, Option<u64>),
+}
+
+impl Cause {
+    /// Returns the id of the derived request of `LEDGER_ACCOUNT` that has no operation but this cause.
+    pub fn compute_marker_id(self, registry_id: &RegistryId) -> RequestId {
+        let body = build_inner_body(LEDGER_ACCOUNT, 0, &Extension::Derived(self), []);
+        compute_request_id(registry_id, &DERIVED_KEY, &encode(&body))
+    }
+}
+
+/// Requires that the site has issued each serial from `first_serial` on within `MAX_EXPIRY_MS`,
+/// and with a condition of another `fingerprint`. Of the requests that have one condition and
+/// different serials, at most one commits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct NumberCondition {
+    /// The signer has checked that no lower serial has its receipt number.
+    pub first_serial: u64,
+    /// Of the receipt number. Execution does not compare it with the terms.
+    pub fingerprint: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -68,6 +93,8 @@ pub enum Extension {
     },
     /// An act of the registrar. Valid only in a deal that has one leg, and only acts in it.
     Act(Act),
+    /// Valid only as the second of two operations of a request, after an issue.
+    NewNumber(NumberCondition),
 }
 
 impl Extension {
@@ -201,9 +228,7 @@ impl Leg {
 impl DealId {
     /// Returns the id of the derived request that has a result exactly if this deal has committed.
     pub fn compute_commit_id(self, registry_id: &RegistryId) -> RequestId {
-        let header = Extension::Derived(Cause::Commit(self));
-        let body = build_inner_body(LEDGER_ACCOUNT, 0, &header, []);
-        compute_request_id(registry_id, &DERIVED_KEY, &encode(&body))
+        Cause::Commit(self).compute_marker_id(registry_id)
     }
 }
 

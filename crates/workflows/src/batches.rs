@@ -9,6 +9,7 @@ use futures_util::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
+use tokio::sync::Notify;
 use vidalia_client::{SignedRequest, SubmitError, SubmitResult};
 
 use crate::Context;
@@ -56,27 +57,47 @@ impl BatchSubmitter {
     /// Returns one result for each of `requests`. After an interruption, each open request is unknown.
     pub async fn submit_batch(
         &mut self,
+        context: Context<'_>,
+        requests: &[SignedRequest],
+    ) -> io::Result<Vec<SubmitResult>> {
+        let results = self.submit_until(context, requests, |_| false).await?;
+        for (request, result) in requests.iter().zip(&results) {
+            if let Ok(acknowledgment) = result {
+                context.observer.record_outcome(request, acknowledgment);
+            }
+        }
+        Ok(results)
+    }
+
+    /// Like `submit_batch`, but it records no outcome, and a result that `is_final` interrupts it.
+    pub async fn submit_until(
+        &mut self,
         Context {
             client, observer, ..
         }: Context<'_>,
         requests: &[SignedRequest],
+        is_final: fn(&SubmitResult) -> bool,
     ) -> io::Result<Vec<SubmitResult>> {
         let interruption = match &mut self.interruption {
             Some(interruption) => interruption,
             absent => absent.insert(observer.listen_for_interruption()?.shared()),
         };
         let (started_at, mut results) = (Instant::now(), vec![None; requests.len()]);
+        let completion = Notify::new();
+        let store_result = |index: usize, result| {
+            if is_final(results[index].insert(result)) {
+                completion.notify_one();
+            }
+        };
         tokio::select! {
             biased;
             () = interruption.clone() => {}
-            () = client.stream_batch(requests, |index, result| results[index] = Some(result)) => {}
+            () = completion.notified() => {}
+            () = client.stream_batch(requests, store_result) => {}
         }
         let byte_count = requests.iter().map(|request| request.bytes.len()).sum();
         self.max_bytes = compute_next_bytes(byte_count, started_at.elapsed());
         let complete_result = |(result, request): (Option<SubmitResult>, _)| {
-            if let Some(Ok(acknowledgment)) = &result {
-                observer.record_outcome(request, acknowledgment);
-            }
             result.unwrap_or_else(|| Err(build_interruption_error(request)))
         };
         Ok(results

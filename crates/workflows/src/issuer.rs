@@ -1,14 +1,14 @@
 //! Issues each entry of a book exactly once (`journal/import.md`).
 //!
 //! A request is signed only with the knowledge that no serial before its first has one of its numbers,
-//! or with an `After` operation that names the request which issues the serials in between. So
-//! whenever it applies, none of its numbers exists, whatever other runs or operators do.
+//! or with an `After` operation that names the request which issues the serials in between, or with a
+//! `NumberCondition` on those. So whenever it applies, none of its numbers exists, whatever other
+//! runs or operators do.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use jiff::{Timestamp, civil::Date, tz::Offset};
-use tokio::time::{Instant, sleep};
-use vidalia_book::{Entry, Row, RowError, parse_terms};
+use vidalia_book::{Entry, Row, RowError, compute_number_fingerprint, parse_terms};
 use vidalia_client::{BlockQuery, Client, ProofTarget, ReadError, SignedRequest};
 use vidalia_types::{
     Acknowledgment, Height, Issuance, Mass, Operation, Outcome, ReceiptId, SiteProof, StateSummary,
@@ -23,6 +23,7 @@ use crate::{
     error::Result,
     get_variant_name,
     issued_numbers::IssuedNumbers,
+    numbered_issue::{NumberedIssue, is_condition_unsupported},
     problems::{CHUNK_ROWS, Problems},
 };
 
@@ -34,10 +35,6 @@ const REQUEST_BYTES: usize = 160;
 const FULL_REQUEST_BYTES: usize = MAX_REQUEST_BYTES - 8 * 1024;
 /// A chain ends at this size, so that it fits one HTTP body and thus keeps its order in one lane.
 const FULL_CHAIN_BYTES: usize = vidalia_types::api::MAX_BODY_BYTES - MAX_REQUEST_BYTES - 1024;
-/// Only one request gets each serial. While several clerks issue, a ticket that is younger than this
-/// yields for a share of the difference, so the oldest is sent first (`journal/active-commands.md`).
-const PRIORITY_AGE: Duration = Duration::from_millis(900);
-const YIELD_PERCENT: u32 = 30;
 /// The time zone in which each day starts first.
 const EARLIEST_OFFSET: Offset = Offset::constant(14);
 
@@ -52,7 +49,8 @@ pub struct Issuer<'c> {
     pub has_default_date: bool,
     /// Whether a plan asks the operators for the site's quota, which takes as long as a write.
     checks_quota: bool,
-    opened_at: Instant,
+    /// Whether the sole number is issued with a `NumberCondition`.
+    uses_condition: bool,
 }
 
 /// The rows that the site has not issued, and the reasons not to issue them.
@@ -84,7 +82,7 @@ impl<'c> Issuer<'c> {
             issued_count: 0,
             has_default_date: false,
             checks_quota: true,
-            opened_at: Instant::now(),
+            uses_condition: false,
         }
     }
 
@@ -112,8 +110,13 @@ impl<'c> Issuer<'c> {
         let opening = tokio::try_join!(
             prove_site(context, ProofTarget::Latest),
             fetch_block_state(context.client, BlockQuery::MinHeight(Height(0))),
+            // The first signature would otherwise wait for these reads, and seem slow.
+            async {
+                let client = context.client;
+                Ok(tokio::join!(client.get_registry_id(), client.check_clock()).0?)
+            },
         );
-        let (site, state) = match opening {
+        let (site, state, _) = match opening {
             Err(
                 WorkflowError::WrongKey { .. }
                 | WorkflowError::NotWarehouse(_)
@@ -124,32 +127,13 @@ impl<'c> Issuer<'c> {
         let numbers = IssuedNumbers::from_sole_number(receipt_number);
         let mut issuer = Self {
             checks_quota: false,
+            uses_condition: true,
             ..Self::new(context, site, numbers)
         };
-        let uncontended_serial = issuer.site.leaf.next_serial;
-        let is_new = issuer.try_wait_for_turn(state, uncontended_serial).await?
+        let (client, site) = (context.client, issuer.site.leaf.id);
+        let is_new = issuer.numbers.try_advance(client, site, &state).await?
             && issuer.find_receipt(receipt_number).is_none();
         Ok(is_new.then_some(issuer))
-    }
-
-    /// Advances to `state`, and yields to older tickets if the site has issued `known_serial` there.
-    /// Returns false if a receipt may have the issuer's sole number.
-    async fn try_wait_for_turn(
-        &mut self,
-        mut state: StateSummary,
-        mut known_serial: u64,
-    ) -> Result<bool> {
-        let client = self.context.client;
-        while (self.numbers.try_advance(client, self.site.leaf.id, &state)).await? {
-            let delay = PRIORITY_AGE.saturating_sub(self.opened_at.elapsed()) * YIELD_PERCENT / 100;
-            if self.numbers.next_serial <= known_serial || delay.is_zero() {
-                return Ok(true);
-            }
-            known_serial = self.numbers.next_serial;
-            sleep(delay).await;
-            state = fetch_block_state(client, BlockQuery::MinHeight(state.height)).await?;
-        }
-        Ok(false)
     }
 
     pub fn find_receipt(&self, receipt_number: &str) -> Option<ReceiptId> {
@@ -408,8 +392,26 @@ impl<'c> Issuer<'c> {
             BlockQuery::After(rejection.block.record),
         );
         let state = fetch_block_state(client, query).await?;
-        self.try_wait_for_turn(state, self.numbers.next_serial)
-            .await
+        (self.numbers.try_advance(client, self.site.leaf.id, &state)).await
+    }
+
+    /// Issues `row` with a condition. Returns the rejection if no request commits.
+    async fn submit_numbered_row(&mut self, row: &Row<Entry>) -> Result<Option<Acknowledgment>> {
+        let number = &row.value.receipt_number;
+        let issue = NumberedIssue {
+            context: self.context,
+            issuance: &self.build_next_issuance(&row.value)?,
+            fingerprint: compute_number_fingerprint(number),
+        };
+        let is_contended = self.numbers.next_serial > self.site.leaf.next_serial;
+        let acknowledgment = (issue.submit_candidates(&mut self.batches, is_contended)).await?;
+        if acknowledgment.result.outcome != Outcome::Committed {
+            return Ok(Some(acknowledgment));
+        }
+        let id = acknowledgment.result.first_receipt;
+        (self.numbers).add_receipt(Some(number), &issue.issuance.terms.0, id);
+        self.issued_count += 1;
+        Ok(None)
     }
 
     /// Issues `rows` in order, until the first request of a chain is rejected. Returns that
@@ -419,6 +421,14 @@ impl<'c> Issuer<'c> {
         mut rows: &[&'a Row<Entry>],
         total_count: u64,
     ) -> Result<Option<(Acknowledgment, &'a Row<Entry>)>> {
+        if let (&[row], true) = (rows, self.uses_condition && self.numbers.has_sole_number()) {
+            match self.submit_numbered_row(row).await? {
+                Some(rejection) if is_condition_unsupported(&rejection) => {
+                    self.uses_condition = false
+                }
+                rejection => return Ok(rejection.map(|rejection| (rejection, row))),
+            }
+        }
         while !rows.is_empty() {
             let (requests, issuances) = self.sign_chain(rows).await?;
             let results = self.batches.submit_batch(self.context, &requests).await?;

@@ -22,6 +22,7 @@ mod issued_numbers;
 mod issuer;
 pub mod key_file;
 pub mod listings;
+mod numbered_issue;
 pub mod portfolio;
 mod problems;
 pub mod registrar;

@@ -13,6 +13,7 @@ mod harness;
 mod model;
 mod model_deals;
 mod model_registrar;
+mod numbered_issues;
 mod operations;
 mod proofs;
 mod queries;

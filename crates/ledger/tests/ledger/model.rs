@@ -173,11 +173,21 @@ impl Tables {
         }
         let signer = *self.accounts.get(id.0 as usize).ok_or((0, WrongKey))?;
         let is_delegated = key != signer.key && Some(key) != signer.recovery_key;
+        let condition = match (
+            &body.operations[..],
+            body.operations.last().and_then(decode_extension),
+        ) {
+            ([Operation::Issue(issuance), _], Some(Extension::NewNumber(condition))) => {
+                Some((issuance, condition))
+            }
+            _ => None,
+        };
+        let operations = &body.operations[..body.operations.len() - condition.iter().len()];
         if is_delegated {
-            self.authorize_delegates(id, &[key], 1, &body.operations)?;
+            self.authorize_delegates(id, &[key], 1, operations)?;
         }
         let (receipt_count, mut parts) = (self.receipts.len(), Vec::new());
-        for (operation, index) in body.operations.iter().zip(0..=u8::MAX) {
+        for (operation, index) in operations.iter().zip(0..=u8::MAX) {
             if key != signer.key && !is_delegated && !is_rotation(operation) {
                 return Err((index, WrongKey));
             }
@@ -190,6 +200,9 @@ impl Tables {
                 _ => self.apply_with_consent(signer, key, operation, &|_| false),
             }
             .map_err(|outcome| (index, outcome))?;
+        }
+        if let Some((issuance, condition)) = condition {
+            (self.system.check_number(issuance, condition)).map_err(|outcome| (1, outcome))?;
         }
         if rotation_count > 0 {
             self.system.finish_key_change(id);

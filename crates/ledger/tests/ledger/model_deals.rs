@@ -20,6 +20,8 @@ pub struct DealTables {
     pub delegates: BTreeMap<AccountId, Vec<DelegateState>>,
     pub consents: BTreeMap<AccountId, Consent>,
     pub deals: BTreeMap<DealId, DealRecord>,
+    /// The fingerprint and the block time of each serial that was issued with a condition.
+    pub numbered_serials: BTreeMap<(SiteId, u64), (u64, u64)>,
     /// The results of legs and derived requests that the workload has not taken yet.
     pub inner_results: Vec<RequestResult>,
     /// Every deal that has ever committed or been withdrawn. No rule reads it.
@@ -203,11 +205,43 @@ impl DealTables {
         if operations
             .iter()
             .any(|operation| get_target(operation).is_some())
-            || matches!(cause, Cause::Commit(_) | Cause::Order(_))
+            || matches!(
+                cause,
+                Cause::Commit(_) | Cause::Order(_) | Cause::Numbered(..)
+            )
         {
             let body = build_body(signer, 0, Extension::Derived(cause), operations);
             self.push_result(PublicKey([0; 32]), &body);
         }
+    }
+
+    pub fn check_number(
+        &mut self,
+        issuance: &Issuance,
+        condition: NumberCondition,
+    ) -> Result<(), Outcome> {
+        let (site, serial, first_serial) = (issuance.site, issuance.serial, condition.first_serial);
+        reject_first([(
+            first_serial > serial || first_serial + 16 < serial,
+            InvalidOperation,
+        )])?;
+        let other_count = (self
+            .numbered_serials
+            .range((site, first_serial)..(site, serial)))
+        .filter(|(_, (fingerprint, time_ms))| {
+            *fingerprint != condition.fingerprint && self.now_ms < time_ms + 60_000
+        })
+        .count();
+        reject_first([(other_count as u64 != serial - first_serial, WrongSerial)])?;
+        (self.numbered_serials).insert((site, serial), (condition.fingerprint, self.now_ms));
+        for fingerprint in [None, Some(condition.fingerprint)] {
+            self.derive_request(
+                LEDGER_ACCOUNT,
+                Cause::Numbered(site, serial, fingerprint),
+                &[],
+            );
+        }
+        Ok(())
     }
 
     pub fn finish_key_change(&mut self, account: AccountId) {

@@ -11,6 +11,7 @@ mod block_proof_commands;
 mod block_proofs;
 mod bulk_writes;
 mod checkpoint_stream;
+mod concurrent_clerks;
 mod consortium;
 mod deals;
 mod delegates;
