@@ -7,6 +7,8 @@
 //!
 //! The *wait* of a period runs from its execution here until its checkpoint. It is the queue of that
 //! member, and the limit is the signed rate times the factor that brings it to a target within one period.
+//! A wait that a much lower rate does not shorten is no queue but *latency*, as of a slow disk. The target
+//! then rises, because the limit would otherwise fall in every period.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -27,6 +29,11 @@ const LIMIT_LIFETIME_MS: u64 = 5 * PERIOD_MS;
 const MAX_WAIT_MS: u64 = 5 * PERIOD_MS;
 /// The least target of a leader, which otherwise is two leader timeouts.
 const MIN_TARGET_MS: u64 = PERIOD_MS * 3 / 5;
+/// The least target of a leader under latency. It leaves a second to close a period.
+const LATENCY_TARGET_MS: u64 = PERIOD_MS;
+/// Two long waits show latency if they differ by less than this, although the signed rate has fallen to
+/// that percentage. A queue would have shrunk by twice as much.
+const LATENCY_EVIDENCE: (u64, u64) = (PERIOD_MS / 10, 80);
 
 /// Members measure different waits, so voters accept more than a leader orders.
 #[derive(Clone, Copy)]
@@ -35,15 +42,9 @@ pub(crate) enum Role {
     Voter,
 }
 
-impl Role {
-    /// Returns the wait that this role aims for.
-    fn compute_target_ms(self, context: &Context) -> u64 {
-        let target_ms = MIN_TARGET_MS.max(2 * context.timing.timeout_ms);
-        match self {
-            Self::Leader => target_ms,
-            Self::Voter => target_ms * 4 / 3,
-        }
-    }
+/// Returns the wait that a leader aims for without latency.
+fn compute_base_target_ms(context: &Context) -> u64 {
+    MIN_TARGET_MS.max(2 * context.timing.timeout_ms)
 }
 
 /// A period after the last signed one.
@@ -65,12 +66,23 @@ pub(crate) struct CheckpointPacer {
     signed_rates: VecDeque<u64>,
     /// Until when the limit also applies to short waits, because two in a row were long.
     limited_until_ms: u64,
+    /// The highest signed rate with a long wait since the last time without a limit.
+    peak_rate: u64,
+    /// Until when the waits count as latency.
+    latency_until_ms: u64,
     /// For each `Role`, the committed bytes beyond its limit, as of `updated_ms`.
     excess_bytes: [u64; 2],
     updated_ms: u64,
 }
 
 impl CheckpointPacer {
+    /// Returns the wait that `role` aims for.
+    fn compute_target_ms(&self, context: &Context, now_ms: u64, role: Role) -> u64 {
+        let base_ms = compute_base_target_ms(context);
+        let latency_ms = u64::from(now_ms < self.latency_until_ms) * LATENCY_TARGET_MS;
+        base_ms.max(latency_ms) + role as u64 * base_ms / 3
+    }
+
     fn find_unsigned(&mut self, period: Period) -> Option<&mut UnsignedPeriod> {
         self.signed.filter(|(signed, _)| *signed < period)?;
         (self.unsigned_periods.len() < MAX_BACKLOG_PERIODS as usize)
@@ -128,9 +140,10 @@ impl CheckpointPacer {
         let wait_ms = now_ms - sealed_ms.unwrap_or(now_ms);
         let covered = self.unsigned_periods.extract_if(..=signed, |_, _| true);
         let byte_count: u64 = covered.map(|(_, period)| period.byte_count).sum();
-        self.signed_rates
-            .push_front(byte_count * 1_000 / duration_ms);
-        let target_ms = Role::Leader.compute_target_ms(context);
+        let rate = byte_count * 1_000 / duration_ms;
+        self.signed_rates.push_front(rate);
+        self.update_latency(context, now_ms, wait_ms, rate);
+        let target_ms = self.compute_target_ms(context, now_ms, Role::Leader);
         let previous_ms = std::mem::replace(&mut self.last_wait_ms, wait_ms);
         // A growing queue shows the capacity, which earlier rates have exceeded.
         let is_growing = wait_ms > target_ms.max(previous_ms);
@@ -138,6 +151,28 @@ impl CheckpointPacer {
         let is_lasting = wait_ms > target_ms && previous_ms > target_ms / 2;
         if is_lasting || (now_ms < self.limited_until_ms && wait_ms > target_ms / 2) {
             self.limited_until_ms = now_ms + LIMIT_LIFETIME_MS;
+        }
+    }
+
+    /// Looks for latency in a checkpoint with `wait_ms` and the signed `rate`. It counts as long as waits
+    /// stay above half the base target.
+    fn update_latency(&mut self, context: &Context, now_ms: u64, wait_ms: u64, rate: u64) {
+        let base_ms = compute_base_target_ms(context);
+        if now_ms < self.latency_until_ms {
+            if wait_ms > base_ms / 2 {
+                self.latency_until_ms = now_ms + LIMIT_LIFETIME_MS;
+            }
+        } else if wait_ms > base_ms {
+            self.peak_rate = self.peak_rate.max(rate);
+            let (max_difference_ms, max_percent) = LATENCY_EVIDENCE;
+            if wait_ms.abs_diff(self.last_wait_ms) < max_difference_ms
+                && rate * 100 < self.peak_rate * max_percent
+            {
+                self.latency_until_ms = now_ms + LIMIT_LIFETIME_MS;
+                (self.limited_until_ms, self.peak_rate) = (0, 0);
+            }
+        } else if now_ms >= self.limited_until_ms {
+            self.peak_rate = 0;
         }
     }
 
@@ -151,11 +186,11 @@ impl CheckpointPacer {
     /// take the requests of a resharing to end.
     fn find_limit(&self, context: &Context, now_ms: u64, role: Role) -> Option<u64> {
         let wait_ms = self.get_wait_ms(now_ms).max(self.last_wait_ms);
-        let is_long = wait_ms > Role::Leader.compute_target_ms(context);
+        let is_long = wait_ms > self.compute_target_ms(context, now_ms, Role::Leader);
         if !(is_long || now_ms < self.limited_until_ms) || wait_ms > MAX_WAIT_MS {
             return None;
         }
-        let target_ms = role.compute_target_ms(context);
+        let target_ms = self.compute_target_ms(context, now_ms, role);
         let rate = self.signed_rates.iter().max()?
             * (PERIOD_MS + target_ms).saturating_sub(wait_ms)
             / PERIOD_MS;

@@ -7,8 +7,8 @@ use crate::{
     compound_faults,
 };
 
-/// What happens at the onset. Each applies to the same `f` operators, except for `Partition`
-/// and `SlowExecution`. Beside a Byzantine fault, `Slow` takes half of them.
+/// What happens at the onset. Each applies to the same `f` operators, except for `Partition`,
+/// `SlowExecution` and `SlowDisk`. Beside a Byzantine fault, `Slow` takes half of them.
 #[derive(Clone, Debug, PartialEq)]
 pub enum LoadFault {
     /// Suspends the processes for good, with their connections open.
@@ -20,6 +20,10 @@ pub enum LoadFault {
     /// Makes one honest operator need this much CPU time for the execution of a request.
     SlowExecution {
         execution_ns: u64,
+    },
+    /// Delays each sync of one honest operator.
+    SlowDisk {
+        fsync_delay_ms: u64,
     },
     /// Accepts clients' requests and does not submit them.
     DroppedRequests,

@@ -4,7 +4,8 @@
 use std::ops::RangeInclusive;
 
 use vidalia_simulator::{
-    ApiForgery, FaultKind, Hardware, LoadFault, LoadReport, LoadTest, run_load_test,
+    ApiForgery, FaultKind, Hardware, LoadFault, LoadReport, LoadTest, WithholdingMode,
+    run_load_test,
 };
 use vidalia_types::limits::MAX_CHECKPOINT_LAG_MS;
 
@@ -200,6 +201,29 @@ fn sign_on_time_with_a_slow_signer_while_the_leader_withholds_its_shares() {
     let runs = run_slow_signer(15_000, 1);
     let lag_ms = runs.compute_max(|report| report.compute_max_lag_ms(ONSET_MS + 8_000..));
     assert!(lag_ms <= MAX_CHECKPOINT_LAG_MS, "{lag_ms} ms");
+}
+
+/// The member executes the whole load, and only its shares are late.
+#[test]
+fn keep_the_rate_with_a_slow_disk_while_faulty_voters_withhold_their_shares() {
+    let (settled_ms, load_ms) = (ONSET_MS + 17_000, 32_000);
+    let runs = Runs::run_case("slow-signer", |test| {
+        *test = LoadTest {
+            seed: test.seed,
+            load_ms,
+            faulty_leader_count: Some(0),
+            faults: vec![
+                LoadFault::Byzantine(FaultKind::WithheldShares(WithholdingMode::AllPeers)),
+                LoadFault::SlowDisk {
+                    fsync_delay_ms: 900,
+                },
+            ],
+            ..LoadTest::find_case("slow-signer", 7).unwrap()
+        }
+    });
+    let rate = runs.compute_min(|report| report.compute_committed_rate(settled_ms, load_ms));
+    assert!(runs.compute_max(|report| report.compute_max_lag_ms(..)) <= MAX_CHECKPOINT_LAG_MS);
+    assert!(rate >= 27_000, "{rate} requests a second");
 }
 
 #[test]

@@ -309,6 +309,10 @@ impl LoadRun<'_> {
                     let index = last_honest.expect("most operators are honest").0.into();
                     (cluster.get_resources()).set_execution_cost(index, execution_ns)
                 }
+                LoadFault::SlowDisk { fsync_delay_ms } => {
+                    let index = last_honest.expect("most operators are honest").0.into();
+                    (cluster.get_resources()).set_sync_delay(index, fsync_delay_ms)
+                }
                 LoadFault::DroppedRequests => {
                     cluster.writes.dropping_operators = self.faulty.clone()
                 }

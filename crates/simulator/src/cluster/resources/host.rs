@@ -107,6 +107,10 @@ impl Resources {
         self.hosts[index].execution_ns = execution_ns;
     }
 
+    pub fn set_sync_delay(&mut self, index: usize, sync_delay_ms: u64) {
+        self.hosts[index].sync_delay_ms = sync_delay_ms;
+    }
+
     /// Limits the process at `index` to `millicores`, and delays each of its syncs.
     pub fn throttle_host(&mut self, index: usize, millicores: u64, sync_delay_ms: u64) {
         let host = &mut self.hosts[index];
