@@ -74,3 +74,22 @@ Those lags are all at the onset. The rate then drops for one or two periods, and
 a checkpoint covers was wrong: one stall of 2.5 s then cut the rate to a quarter after it had ended.
 
 **Left open.** The first periods of a sudden overload are late, and more so if a backlog floods in: nothing limits a registry whose checkpoints have been quick.
+
+## Latency is no queue
+
+A test on real processes found that the pacer took every long wait for a queue. Four operators ran at 2,800 writes/s with an ordering rate of 20,000. One withheld its shares of periods, and
+each sync of an honest one took 600 ms longer. That member executed everything and no period was late, but commits fell to 300 to 800 a second in three of three runs. Commit `d3630c21` kept
+the full rate, as did the slow disk alone. Each wait above 1.2 s multiplied the limit by a factor below 1, and no lower rate shortened the wait.
+
+The pacer now raises its target to 2 s once the signed rate has fallen and the wait has not. Committed requests a second of 30,000, for three seeds of `keep_the_rate_with_a_slow_disk` from 17 s after the onset:
+
+| Delay of a sync | Before | Rate below 60%, waits within 400 ms | **Below 80%, within 200 ms** |
+|---|---|---|---|
+| 500 ms | 29,900 to 30,000 | 29,900 to 30,000 | not run |
+| 700 ms | 19,200 to 22,600 | 19,700 to 22,600 | 28,100 to 33,900 |
+| 800 ms | 10,200 to 15,000 | not run | 29,900 to 30,100 |
+| 900 ms | 8,500 to 12,500 | 30,100 to 30,200 | 30,100 to 48,400 |
+| 1,100 ms | 3,000 to 3,600 | not run | 7,600 to 29,600 |
+
+Rates above 30,000 drain a backlog. With the real queue of `slow-signer`, the traced operator never inferred latency in three seeds. A wait above 2 s still lowers the limit, because a higher target would
+leave no time to close a period. We did not subtract the least recent wait, because faulty members can reset that with one timely share.
