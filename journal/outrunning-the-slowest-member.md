@@ -93,3 +93,11 @@ The pacer now raises its target to 2 s once the signed rate has fallen and the w
 
 Rates above 30,000 drain a backlog. With the real queue of `slow-signer`, the traced operator never inferred latency in three seeds. A wait above 2 s still lowers the limit, because a higher target would
 leave no time to close a period. We did not subtract the least recent wait, because faulty members can reset that with one timely share.
+
+On the real processes, one run each, with the checkpoint's lag at an honest operator. The first reproduction is **not** cured, and is a known issue:
+
+| Delay of a sync | Lag | Writes/s of 2,800 before | After |
+|---|---|---|---|
+| 400 ms | 1.0 to 1.8 s | falls to 1,000 to 2,500 | about 2,800 |
+| 500 ms | 1.2 to 2.2 s | about 1,100 | about 2,800 |
+| 600 ms (four runs after the change) | 1.5 to 2.7 s | about 700 | about 600 |

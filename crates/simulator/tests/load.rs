@@ -203,9 +203,9 @@ fn sign_on_time_with_a_slow_signer_while_the_leader_withholds_its_shares() {
     assert!(lag_ms <= MAX_CHECKPOINT_LAG_MS, "{lag_ms} ms");
 }
 
-/// The member executes the whole load, and only its shares are late.
-#[test]
-fn keep_the_rate_with_a_slow_disk_while_faulty_voters_withhold_their_shares() {
+/// Returns the least settled rate of 30,000 offered requests a second, and asserts that periods are on
+/// time. The member with the slow disk executes them all, and only its shares are late.
+fn measure_rate_with_slow_disk(fsync_delay_ms: u64) -> u64 {
     let (settled_ms, load_ms) = (ONSET_MS + 17_000, 32_000);
     let runs = Runs::run_case("slow-signer", |test| {
         *test = LoadTest {
@@ -214,16 +214,29 @@ fn keep_the_rate_with_a_slow_disk_while_faulty_voters_withhold_their_shares() {
             faulty_leader_count: Some(0),
             faults: vec![
                 LoadFault::Byzantine(FaultKind::WithheldShares(WithholdingMode::AllPeers)),
-                LoadFault::SlowDisk {
-                    fsync_delay_ms: 900,
-                },
+                LoadFault::SlowDisk { fsync_delay_ms },
             ],
             ..LoadTest::find_case("slow-signer", 7).unwrap()
         }
     });
-    let rate = runs.compute_min(|report| report.compute_committed_rate(settled_ms, load_ms));
     assert!(runs.compute_max(|report| report.compute_max_lag_ms(..)) <= MAX_CHECKPOINT_LAG_MS);
+    runs.compute_min(|report| report.compute_committed_rate(settled_ms, load_ms))
+}
+
+#[test]
+fn keep_the_rate_with_a_slow_disk_while_faulty_voters_withhold_their_shares() {
+    let rate = measure_rate_with_slow_disk(900);
     assert!(rate >= 27_000, "{rate} requests a second");
+}
+
+#[test]
+#[should_panic(expected = "known issue: late shares lower the ordering rate")]
+fn keep_the_rate_while_needed_shares_are_two_seconds_late() {
+    let rate = measure_rate_with_slow_disk(1_100);
+    assert!(
+        rate >= 27_000,
+        "known issue: late shares lower the ordering rate to {rate} requests a second"
+    );
 }
 
 #[test]
