@@ -2,9 +2,9 @@
 
 ## Problem
 
-`docs/` had 91,486 words by `wc -w`, and the limit is 50,000. Past runs took 11,400 of them, and 30 commits served as names of
+`docs/` had 91,486 words by `wc -w`, and the limit is 50,000. Past runs took 11,400 of them, and commits served as names of
 releases. Restart documents were on nine pages. The specification transcribed timeouts and weights that changed with every
-speed change: while this rewrite was under way, five such paragraphs were edited again.
+speed change: while this rewrite was under way, several such paragraphs were edited again.
 
 ## Options
 
@@ -22,7 +22,7 @@ The manual has under 48,000 words, with a glossary, a path for each role and the
 | Content | Now in |
 |---|---|
 | Past runs | the measurements named `figures-*`; the manual has the latest figure of each kind, and the commands |
-| Constants, heuristics and their reasons | the decisions named `rules-of-*`, about 28,000 words, copied unchanged |
+| Constants, heuristics and their reasons | the decisions named `rules-of-*`, about 28,000 words, copied without their links |
 | Lists of tests | [hazards-and-their-tests.md](hazards-and-their-tests.md) and [model-check-searches.md](model-check-searches.md) |
 | Repetitions and minor detail | only the history; commit `755a3781` has the long manual |
 
@@ -31,7 +31,7 @@ longer suffices to reproduce the timing of consensus, sync or failover; the code
 
 ## Checks
 
-A script listed each identifier and option in code spans that the long manual had and the short one lacked. It found 16 that programs or
+A script listed each identifier and option in code spans that the long manual had and the short one lacked. It found 13 that programs or
 administrators use, such as `exported_receipt_id` and `--escrow-public-key`, which were put back. The reverse check, that each name in
 the manual occurs in the source, found no error. One stale claim turned up: the disk alert warns 30 days ahead, not seven. The
 rewritten sentences were compared with the earlier text, and only a few with the code.
