@@ -9,6 +9,6 @@ pub mod probe;
 pub mod secrets;
 
 /// Shared by both binaries. The C library returns the scratch memory of each batch verification
-/// to the kernel, and pays page faults for the next one (`journal/one-machine.md`).
+/// to the kernel, and pays page faults for the next one (`journal/measurements/one-machine.md`).
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -1,7 +1,8 @@
 //! The batch equation of ZIP 215 with AVX2, for processors without AVX-512 IFMA.
 //!
 //! Every input is public, so nothing here runs in constant time. The `unsafe` code is the call after the
-//! detection of AVX2, and two instructions in `field`. `journal/request-signatures.md` has the gain over
+//! detection of AVX2, and two instructions in `field`.
+//! `journal/decisions/request-signatures.md` has the gain over
 //! libraries.
 
 mod decompression;

@@ -5,7 +5,7 @@
 //! 0 to `w` give, without further pairings, the product of all `r[i]^P(i)` for any polynomial `P` of
 //! degree `w`. With random weights, that is 1 exactly if `P` vanishes at each invalid index. A group
 //! with `w` invalid shares therefore costs `w + 1` pairing products, and never more than one per
-//! share. `journal/signature-schemes.md` has the measurements.
+//! share. `journal/decisions/signature-schemes.md` has the measurements.
 
 use std::ops::Add;
 

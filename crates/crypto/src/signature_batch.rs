@@ -30,7 +30,8 @@ pub enum BatchBackend {
 impl BatchBackend {
     pub const ALL: [Self; 3] = [Self::Commonware, Self::Zebra, Self::Avx2];
 
-    /// Returns the fastest backend for large batches on this CPU; see `journal/request-signatures.md`.
+    /// Returns the fastest backend for large batches on this CPU; see
+    /// `journal/decisions/request-signatures.md`.
     pub fn select_for_cpu() -> Self {
         #[cfg(target_arch = "x86_64")]
         if !is_x86_feature_detected!("avx512ifma") {

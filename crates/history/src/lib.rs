@@ -2,7 +2,8 @@
 //!
 //! The whole feed needs only the log. The other queries use a [`HistoryIndex`] from receipt, account
 //! and request ids to heights. The index is derived data: it is built behind execution, holds no
-//! answer itself, and is built again when it is lost or corrupt. See `journal/history-index.md`.
+//! answer itself, and is built again when it is lost or corrupt.
+//! See `journal/decisions/history-index.md`.
 //!
 //! A query returns all that its heights hold, or fails.
 #![warn(

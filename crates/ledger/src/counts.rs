@@ -1,7 +1,8 @@
 //! The portfolio counts: how many active receipts each account holds and has in pledge.
 //!
 //! They are a function of the receipts, so no snapshot stores them. Every protocol version maintains
-//! them, so the activation of version 2 builds nothing. See `journal/portfolio-counts.md`.
+//! them, so the activation of version 2 builds nothing.
+//! See `journal/decisions/portfolio-counts.md`.
 
 use std::sync::Arc;
 

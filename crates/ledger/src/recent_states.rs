@@ -17,7 +17,7 @@ use crate::{sites::SiteList, tables::Tables};
 /// Blocks that may execute before an earlier one is signed, and still leave its state provable.
 const MAX_UNSIGNED_BLOCKS: usize = 4;
 /// Earlier states slow the execution, so they are kept only for this many blocks after a read that
-/// could use one. See `journal/block-proofs.md`.
+/// could use one. See `journal/decisions/block-proofs.md`.
 const DEMAND_BLOCK_COUNT: u64 = 100;
 
 /// The blocks that a read accepts instead of the newest one, which may be unsigned.

@@ -2,7 +2,7 @@
 //!
 //! A request's id determines its expiry, so the index has one table for each interval of expiry
 //! times. Execution probes one small table, and eviction frees whole tables. The tables use linear
-//! probing, because no library's table can prefetch a slot (`journal/state-tree.md`).
+//! probing, because no library's table can prefetch a slot (`journal/decisions/state-tree.md`).
 
 use std::{collections::BTreeMap, hash::BuildHasher};
 

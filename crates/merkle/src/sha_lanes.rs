@@ -2,7 +2,7 @@
 //!
 //! Each round of one message waits for the previous one, so a single message uses half of the
 //! processor's hashing unit. No library interleaves messages of our lengths. See
-//! `journal/interleaved-hashing.md`.
+//! `journal/decisions/interleaved-hashing.md`.
 
 use std::arch::x86_64::*;
 

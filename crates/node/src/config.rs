@@ -45,7 +45,7 @@ pub struct Config {
     /// Confirms the operator at each start without a witness, so that a registry resumes unattended
     /// after a reboot of all. Off, because operators that are then restored from backups can fork the
     /// registry. Turn it on if the disks are never rolled back and the clock is right at each boot
-    /// (`journal/witness.md`).
+    /// (`journal/decisions/witness.md`).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub trust_disk_after_reboot: bool,
     /// Terms and old history; by default `data_directory`.
@@ -158,7 +158,8 @@ impl Default for AdminConfig {
     }
 }
 
-/// The `[queries]` table: indexes that the main job does not need (`journal/history-index.md`).
+/// The `[queries]` table: indexes that the main job does not need
+/// (`journal/decisions/history-index.md`).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct QueriesConfig {

@@ -2,7 +2,8 @@
 //!
 //! A client is admitted while its recent use is below the balance of the common bucket. This is the
 //! dynamic threshold of Choudhury and Hahne: `k` flooding clients get equal shares, and leave a balance
-//! as large as one share. That reserve lasts while each share is at least 4 a second. See `journal/shared-limits.md`.
+//! as large as one share. That reserve lasts while each share is at least 4 a second.
+//! See `journal/bugs/api/shared-limits.md`.
 
 use std::{collections::HashMap, net::IpAddr};
 

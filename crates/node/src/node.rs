@@ -51,7 +51,8 @@ use crate::{
 };
 
 /// The allocator returns free memory to the kernel at four times this interval. With its default of
-/// 1 s, most buffers of a block or a period cause page faults again (`journal/memory.md`).
+/// 1 s, most buffers of a block or a period cause page faults again
+/// (`journal/measurements/memory.md`).
 const PURGE_DELAY_MS: std::ffi::c_long = 7_500;
 
 /// Longest wait for a blocked stream to take the last message of the process.
@@ -239,7 +240,7 @@ async fn serve_until_shutdown(
 fn prepare_process(cpu_count: usize) -> io::Result<Runtime> {
     raise_descriptor_limit();
     // The allocator's `no_thp` feature turns huge pages off for the whole process, but the ledger
-    // requests them for its arrays (`journal/state-tree.md`).
+    // requests them for its arrays (`journal/decisions/state-tree.md`).
     #[cfg(target_os = "linux")]
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(false) {
         tracing::debug!(%error, "cannot enable transparent huge pages");

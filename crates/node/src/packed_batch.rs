@@ -1,6 +1,7 @@
 //! The form in which an owner broadcasts a batch: 87 bytes for a transfer in place of 139.
 //!
-//! Packets are the greatest cost of a lossy network (`journal/packets.md`). A receiver has the
+//! Packets are the greatest cost of a lossy network (`journal/measurements/packets.md`). A receiver
+//! has the
 //! signing keys in its ledger, and the bodies of a batch differ in few bytes. One that cannot restore
 //! the payload fetches the batch like a lost one, and replies are never packed.
 

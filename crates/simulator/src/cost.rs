@@ -1,5 +1,5 @@
 //! The CPU time of an operator's work. The constants add up to the 20 microseconds for each
-//! transfer that were measured on the reference cluster (`journal/simulated-load.md`).
+//! transfer that were measured on the reference cluster (`journal/decisions/simulated-load.md`).
 
 use std::sync::{
     Arc,

@@ -1,4 +1,4 @@
-//! Issues each entry of a book exactly once (`journal/import.md`).
+//! Issues each entry of a book exactly once (`journal/decisions/import.md`).
 //!
 //! A request is signed only with the knowledge that no serial before its first has one of its numbers,
 //! or with an `After` operation that names the request which issues the serials in between, or with a

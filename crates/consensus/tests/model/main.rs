@@ -3,7 +3,7 @@
 //! The Byzantine operator leads every view, signs everything and controls the network, so it has
 //! no state: a quorum is any two honest operators. Complaints are non-binding, so an operator may
 //! enter a later view at any time.
-//! `journal/model-check.md` has the bounds and invariants.
+//! `journal/measurements/model-check.md` has the bounds and invariants.
 
 mod cancellation;
 mod restart;

@@ -4,7 +4,7 @@
 //! everything, so a quorum is any two honest members. Documents keep or abandon the block in any
 //! order. The next committee signs once a handover exists, and erases its shares once a block follows
 //! a restart block. A declared loss also abandons the snapshot of the final block's parent.
-//! `journal/model-check-searches.md` has the bounds.
+//! `journal/measurements/model-check-searches.md` has the bounds.
 
 mod member;
 

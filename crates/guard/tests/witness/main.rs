@@ -2,7 +2,7 @@
 //!
 //! No two commits may conflict, and no complete restart document may omit a block that a quorum has
 //! signed. Shares and endorsements stay in flight for ever.
-//! `journal/model-check-searches.md` has the bounds.
+//! `journal/measurements/model-check-searches.md` has the bounds.
 
 mod state;
 mod steps;

@@ -1,7 +1,7 @@
 //! The index from an account to the active receipts that it holds or has in pledge.
 //!
 //! It is built beside execution, so that it adds nothing to the time of a restart. See
-//! `journal/query-indexes.md`.
+//! `journal/decisions/query-indexes.md`.
 
 use vidalia_types::{AccountId, ReceiptId, ReceiptStatus};
 

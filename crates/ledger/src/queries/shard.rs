@@ -1,5 +1,5 @@
 //! The sorted receipt ids of consecutive accounts. Changes are queued and merged in batches, because
-//! a single one would miss the cache several times (`journal/query-indexes.md`).
+//! a single one would miss the cache several times (`journal/decisions/query-indexes.md`).
 
 use std::collections::BTreeMap;
 

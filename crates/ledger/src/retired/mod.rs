@@ -5,7 +5,7 @@
 //! else, so it never reads the disk, and no outcome depends on which chunks an operator has pruned.
 //!
 //! A retired record never changes. Any version of the file that is at least as new as the pruning is
-//! therefore right, for every snapshot and every view. See `journal/ten-harvests.md`.
+//! therefore right, for every snapshot and every view. See `journal/decisions/ten-harvests.md`.
 
 mod files;
 mod loading;

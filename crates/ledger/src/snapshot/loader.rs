@@ -31,7 +31,7 @@ use crate::{
 };
 
 /// Chunks of 1 MiB after which the file's cached pages are freed. The next reads reuse them, which
-/// on a virtual machine is much cheaper than touching new memory (`journal/restart.md`).
+/// on a virtual machine is much cheaper than touching new memory (`journal/decisions/restart.md`).
 const EVICTION_INTERVAL_CHUNKS: usize = 128;
 
 /// Loads the newest snapshot that verifies, and discards corrupt ones.

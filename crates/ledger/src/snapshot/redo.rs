@@ -2,7 +2,8 @@
 //!
 //! The log has the outcome of every request, so only the effects of committed ones are applied, and
 //! only the blocks that stay in the result window get request ids. Nothing read from the log is
-//! trusted: the caller compares the resulting root with the checkpoint's. See `journal/restart.md`.
+//! trusted: the caller compares the resulting root with the checkpoint's.
+//! See `journal/decisions/restart.md`.
 
 use std::ops::RangeInclusive;
 

@@ -23,7 +23,8 @@ use crate::{
     view::MIN_PAGE_LEVEL,
 };
 
-/// Initial limit of the base level, which limits all levels to 1.6 GB. See `journal/state-tree.md`.
+/// Initial limit of the base level, which limits all levels to 1.6 GB.
+/// See `journal/decisions/state-tree.md`.
 const MAX_BASE_NODES: usize = 24 << 20;
 const CACHE_LINE_BYTES: usize = 64;
 

@@ -1,4 +1,4 @@
-//! The index from a site's receipt numbers to its serials (`journal/active-commands.md`).
+//! The index from a site's receipt numbers to its serials (`journal/decisions/active-commands.md`).
 //!
 //! It is derived from the terms, which only grow unless a restart declares blocks lost. Each part
 //! therefore has the hash of all terms up to its end, and counts only if the ledger has the same.

@@ -70,7 +70,8 @@ impl ConnectionError {
 }
 
 /// Selects the congestion control of `socket`. Under packet loss, CUBIC cannot carry a busy lane.
-/// Without loss BBR is worse, because it paces a batch in pairs of packets (`journal/transport.md`).
+/// Without loss BBR is worse, because it paces a batch in pairs of packets
+/// (`journal/decisions/transport.md`).
 pub fn select_bbr(socket: &impl AsFd) -> io::Result<()> {
     socket2::SockRef::from(socket).set_tcp_congestion(b"bbr")
 }

@@ -21,7 +21,7 @@ use super::{
 /// every operator sends a checkpoint share.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(2_500);
 /// Least time between two reads that empty a lossy lane. BBR paces a batch in pairs of packets, and
-/// Linux acknowledges them at each read; see `journal/packets.md`.
+/// Linux acknowledges them at each read; see `journal/measurements/packets.md`.
 const LOSSY_READ_INTERVAL: Duration = Duration::from_millis(20);
 /// Two connections that are established within this time count as dialed simultaneously.
 const COLLISION_WINDOW: Duration = Duration::from_secs(2);

@@ -2,7 +2,7 @@
 //! messages, which connections use BBR, and which lanes are read less often.
 //!
 //! Every connection to a peer is a probe, so its lane reveals loss long before a control message is hit.
-//! A faulty peer can only cause copies. See `journal/transport.md`.
+//! A faulty peer can only cause copies. See `journal/decisions/transport.md`.
 
 use std::{
     collections::BTreeMap,

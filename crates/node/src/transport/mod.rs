@@ -68,7 +68,7 @@ pub struct TransportSettings<'a> {
     /// The seed of the operator's Ed25519 identity key.
     pub identity_seed: &'a [u8; 32],
     /// Least time between two turns. Input that arrives meanwhile wakes no thread and is handled
-    /// together (`journal/transport.md`).
+    /// together (`journal/decisions/transport.md`).
     pub coalescing_interval: Duration,
     /// Number of threads among which the `Bulk` links are divided; at least 1.
     pub bulk_thread_count: usize,

@@ -1,5 +1,6 @@
 //! Estimates the rate of transfers that an operator can carry on this machine, in a registry of 100
-//! operators and 80 million receipts. `journal/capacity-estimate.md` derives the constants.
+//! operators and 80 million receipts.
+//! `journal/measurements/capacity-estimate.md` derives the constants.
 
 use std::{hint::black_box, time::Instant};
 

@@ -2,7 +2,7 @@
 //!
 //! Costs are in proofs. A saturated operator refuses a read that cannot start soon, so that its client
 //! asks another. A refusal costs about as much as a small answer and invites the next call, so refusals
-//! have a rate too, beyond which reads wait. See `journal/read-path.md`.
+//! have a rate too, beyond which reads wait. See `journal/decisions/read-path.md`.
 //!
 //! A handler calls [`charge_read`] before it does its work. If it never does, its response waits
 //! for the budget instead, so no route is outside it.

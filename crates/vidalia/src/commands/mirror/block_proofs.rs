@@ -34,7 +34,7 @@ const DISPATCH_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_SMALL_READ_RECEIPTS: usize = MAX_PROOF_RECEIPTS / 16;
 const MAX_HEIGHT_LEAD: u64 = 20;
 /// The window of the receipts in larger reads. Without one, a link that is a fifth too slow lets over
-/// half of all reads time out after using it. See `journal/block-proofs.md`.
+/// half of all reads time out after using it. See `journal/decisions/block-proofs.md`.
 const MIN_WINDOW_RECEIPTS: usize = 32 * MAX_PROOF_RECEIPTS;
 const TARGET_READ_DURATION: Duration = Duration::from_millis(1_500);
 /// Longest wait for that window. It covers its growth when a load starts.

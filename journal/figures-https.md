@@ -1,56 +1,0 @@
-# Cold jobs over HTTPS
-
-A [cold job](../docs/testbed.md#cold-jobs) is what a phone does: a new client reads a receipt's version,
-transfers it, and verifies the acknowledgment and a block proof. The targets are a p99 of 1.5 s, also with a
-third of the operators frozen, and 5 ms of CPU time for one job in the operators and their proxies.
-
-## Method
-
-```sh
-source scripts/prerequisites && install_npm_packages && install_python_packages
-npm run --prefix packages/javascript prepack
-PYTHONPATH=packages/python/src vidalia-testbed https --directory /tmp/https --report report.json \
-    --client rust --client cli --client 'node packages/benchmarks/cold_jobs.mjs' \
-    --client 'python packages/benchmarks/cold_jobs.py' --jobs 200
-```
-
-The command needs Linux, `nginx` and `openssl`. It starts four operators, each behind an nginx with
-[`deploy/nginx.conf`](../deploy/nginx.conf), two workers and a P-256 certificate. Its exit status is 1
-if a job fails.
-
-| Option | Default | Meaning |
-|---|---|---|
-| `--addresses N` | 100 | Operator URLs that clients see. Each relays to one of the proxies. A frozen one accepts connections and sends nothing. |
-| `--round-trip-ms MS` | 80 | Added by each relay, also to the TCP handshake. |
-| `--jobs N`, `--rate N` | 500, 10 a second | For each client, healthy and again with a third frozen. Latency runs from the scheduled time. |
-| `--client COMMAND` | `rust`, `cli` | `cli` runs `vidalia transfer --block-proof`. Any other value starts a worker. |
-| `--workers N` | 8 | Worker processes. |
-
-A worker gets a registry file as its last argument and prints `ready`. For each input line
-`{"id", "account", "seed", "receipt", "to"}` it starts a job at once, and prints `{"id", "error"}` at its end.
-
-The operators' CPU time is that of their `http` and `read` threads, less their idle use. It leaves out the
-replication of the transfer, which costs each operator about 20 us whichever client sent it. The operators
-have no delay between them and none is really frozen, so add about 0.3 s for
-[100 machines](figures-cluster.md), and more for a change of leader.
-
-The page cannot write. Its job loads the page in a new Chromium profile and checks a receipt. In `packages`, use
-`--client 'npx tsx web/test/cold-jobs.ts' --jobs 60 --rate 1 --workers 3`.
-
-## Results
-
-Debian's nginx 1.22 on one 32-core AMD EPYC virtual machine that other jobs kept busy (load average 43
-to 117), with commit `b35f5df3`. Every run is listed, and no job failed. **Bold** ones miss their target.
-
-| Client | Jobs | p99, healthy, s | p99, 33 frozen, s | CPU time of a job, healthy, ms | 33 frozen, ms |
-|---|---|---|---|---|---|
-| Rust | 200, 10 a second | 0.70; 0.70; 0.70 | 1.16; 1.13; 1.14 | **5.5; 5.7; 6.2** | 4.6; 4.5; 5.0 |
-| Command line | 150, 120, 120; 5 a second | 0.78; 0.78; 0.72 | 1.18; 0.73; 1.17 | **5.8; 5.5; 6.6** | **5.1**; 4.4; **6.1** |
-| Python | the same | 0.93; 0.82; 0.81 | 1.39; 1.25; 0.82 | **6.5; 6.6; 6.3** | **5.4; 5.7**; 4.8 |
-| JavaScript | the same | 1.37; 1.11; 1.28 | **1.75**; 1.42; **1.51** | **6.8; 6.3; 7.8** | **5.5; 5.1; 6.1** |
-
-In their first run, Python and JavaScript read the proof after the acknowledgment, in one more round trip. The page has no figure with block proofs.
-
-About 70% of the CPU time is in nginx. It makes three TLS handshakes for a job, because a new client
-[asks three operators](../docs/protocol/clients.md#failover). All three are frozen in 3.4% of the jobs, which then take 0.5 s longer. This machine's OpenSSL
-configuration makes Python and Node.js offer P-384 first, which costs each of their handshakes a round trip.
