@@ -28,10 +28,15 @@ const CURRENT_STATE_PATHS: [&str; 10] = [
     "/v1/changes",
 ];
 
+/// Repeats a read only after status 429, which an operator returns for some seconds after its
+/// execution was delayed, as by `SIGSTOP`.
 async fn assert_statuses(base_url: &str, paths: &[&str], expected_status: u16) {
     for path in paths {
-        let reply = send_request(Method::GET, &format!("{base_url}{path}"), "").await;
-        let reply = reply.unwrap();
+        let reply = wait_until("the operator sheds no reads", async || {
+            let reply = send_request(Method::GET, &format!("{base_url}{path}"), "").await;
+            Some(reply.unwrap()).filter(|reply| reply.status != 429)
+        })
+        .await;
         assert_eq!(reply.status, expected_status, "{path}: {}", reply.text);
     }
 }
