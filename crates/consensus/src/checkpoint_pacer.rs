@@ -34,6 +34,8 @@ const LATENCY_TARGET_MS: u64 = PERIOD_MS;
 /// Two long waits show latency if they differ by less than this, although the signed rate has fallen to
 /// that percentage. A queue would have shrunk by twice as much.
 const LATENCY_EVIDENCE: (u64, u64) = (PERIOD_MS / 10, 80);
+/// The time by which the usage of a limit must be ahead, so that one small batch makes no block full.
+const MIN_USED_MS: u64 = PERIOD_MS / 10;
 
 /// Members measure different waits, so voters accept more than a leader orders.
 #[derive(Clone, Copy)]
@@ -73,6 +75,8 @@ pub(crate) struct CheckpointPacer {
     /// For each `Role`, the committed bytes beyond its limit, as of `updated_ms`.
     excess_bytes: [u64; 2],
     updated_ms: u64,
+    /// When half of a leader's limit would have carried the committed bytes; at most a period ahead.
+    used_until_ms: u64,
 }
 
 impl CheckpointPacer {
@@ -141,9 +145,12 @@ impl CheckpointPacer {
         let covered = self.unsigned_periods.extract_if(..=signed, |_, _| true);
         let byte_count: u64 = covered.map(|(_, period)| period.byte_count).sum();
         let rate = byte_count * 1_000 / duration_ms;
-        self.signed_rates.push_front(rate);
         self.update_latency(context, now_ms, wait_ms, rate);
         let target_ms = self.compute_target_ms(context, now_ms, Role::Leader);
+        // Only a long wait lowers a lasting limit, so a leader cannot lower it by ordering less.
+        let keeps_rate = now_ms < self.limited_until_ms && wait_ms <= target_ms;
+        let min_rate = self.signed_rates.front().filter(|_| keeps_rate);
+        (self.signed_rates).push_front(rate.max(min_rate.copied().unwrap_or(0)));
         let previous_ms = std::mem::replace(&mut self.last_wait_ms, wait_ms);
         // A growing queue shows the capacity, which earlier rates have exceeded.
         let is_growing = wait_ms > target_ms.max(previous_ms);
@@ -221,9 +228,25 @@ impl CheckpointPacer {
         (rate.saturating_mul(burst_ms) / 1_000).saturating_sub(used_bytes) as usize
     }
 
-    /// Returns whether a leader may be ordering less than the ordering rate allows.
-    pub fn has_limit(&self, context: &Context, now_ms: u64) -> bool {
-        self.find_limit(context, now_ms, Role::Leader).is_some()
+    /// Gives a leader a period until it must use its limit.
+    pub fn reset_usage(&mut self, now_ms: u64) {
+        self.used_until_ms = now_ms + PERIOD_MS;
+    }
+
+    /// Records a block of `byte_count`, and returns whether it counts as full under a leader's limit.
+    /// Members measure different limits, so half of the own one suffices, and a very long wait excuses
+    /// any block: the leader may then be repaying what it has ordered under a much higher limit.
+    pub fn record_usage(&mut self, context: &Context, now_ms: u64, byte_count: usize) -> bool {
+        let Some(rate) = self.find_limit(context, now_ms, Role::Leader) else {
+            self.reset_usage(now_ms);
+            return false;
+        };
+        let used_ms = (byte_count as u64 * 2_000).div_ceil(rate.max(1));
+        self.used_until_ms = (now_ms + PERIOD_MS).min(self.used_until_ms.max(now_ms) + used_ms);
+        let max_wait_ms = self.compute_target_ms(context, now_ms, Role::Leader) + PERIOD_MS / 2;
+        self.used_until_ms > now_ms + MIN_USED_MS
+            || self.is_limiting()
+            || self.get_wait_ms(now_ms).max(self.last_wait_ms) > max_wait_ms
     }
 
     /// Returns whether commits have used up the rate that a leader may order.

@@ -6,7 +6,7 @@ A model that wrote none of it read the changes since 158b9469, in which the know
 
 | Row | Verdict |
 |---|---|
-| Peers replaced during an absence; a slow network in another order of leaders; returning members; a slow signer; a snapshot larger than the blocks; omission of a lane; a handover to later members; a committee proof on a slow link; slow pages; lookups of expired requests; lookups of old blocks | Fixed. Each test passes with its former steps and limits. |
+| Peers replaced during an absence; a slow network in another order of leaders; returning members; a slow signer; a snapshot larger than the blocks; omission of a lane; a handover to later members; a committee proof on a slow link; slow pages; lookups of expired requests; lookups of old blocks | Fixed. Each test has its former steps and limits, and is no longer expected to fail. |
 | A fast clock | Fixed for live proofs. `Latest` still names the offset, which is the right answer. |
 | A lost `committee.public` | Fixed from version 4. An earlier removal is in no state, so it is an assumption. |
 | One `api_url` twice | Fixed, except for two spellings of one host in concurrent proposals. |
@@ -32,13 +32,30 @@ A model that wrote none of it read the changes since 158b9469, in which the know
 | `vote_without_answering_until_deferred_terms_arrive` | Votes are now required | It follows the new rule, and every read is still refused. |
 | The property tests of `DeadlineBudget` | Up to four slow views, not two | More cases. They also show a weaker promise: after four timeouts only one faulty successor fits. The known issue now says so. |
 | Mutations `no-probe-reply-to-newcomers` and `small-window` | A scripted test replaces a simulator run | Both are still caught, but no whole cluster shows their harm any more. |
-| The simulator's freezes, clients and checker | A parameter with the former value; new operations | Equal. No exemption was added. |
+| The simulator's freezes and clients | A parameter with the former value; new operations | Equal for the former seeds. |
+| The checkers | The simulator's accepts `wrong_key` for an act until one has committed; the testbed's accepts any rejection of a swap | Two exemptions, for new operations only. |
+| The rebuild from pruning peers, the signing outage, the Byzantine proxies | They wait for their precondition | The same assertions. The outage test now repeats a write after status 429. |
 | The mocks of the packages | New routes, and no block proof under a virtual clock | The same limits. |
 
 ## The measure
 
 `submit_to_block_proof_ms` still ends at a proof under the default rule of freshness, from an operator that is independent of the write's. But that operator was drawn uniformly, and is now a near one that
 has been quick for the driver's other calls. A bank with few calls knows less. This change and serving from the last signed block together gave 50 to 90 ms at the median and 80 to 300 ms at p99. The pages now state the choice.
+
+## A bug: the pacer excused empty blocks
+
+While late checkpoints limited the rate, every block counted as full, so no commit passed over a waiting batch. Waits above 600 ms renew that limit. With withheld shares and one honest signer that is 0.7 s late,
+a faulty leader could therefore order nothing without a complaint. `complain_about_empty_blocks_while_checkpoints_limit_the_rate` failed before the fix.
+
+A block now counts as full only while commits use half of the voter's limit, or checkpoints are a second beyond their target. A short wait no longer lowers a lasting limit, or the leader could halve it again and again.
+
+| `slow-signer` with a faulty leader, three seeds | Honest leaders replaced |
+|---|---|
+| Before | 0 |
+| Half of the limit | 2, after the faulty leader's pause in commits |
+| **The same, with a period for each new leader, and while committed bytes exceed the limit** | 0 |
+
+With an honest leader the rate was 18,600 to 18,900 a second before, and 18,600 to 18,700 after. A faulty leader can still hold the registry at half of a limit while that lasts, and order nothing while checkpoints are over 2.2 s late.
 
 ## Model checks
 

@@ -216,9 +216,9 @@ impl Consensus {
             self.capacity.record_block(&self.context, interval_ms);
         }
         let allowance = self.context.limits.compute_allowance(interval_ms);
-        let is_full = byte_count >= allowance
-            || commit.batches.len() == MAX_BLOCK_BATCHES
-            || self.pacer.has_limit(&self.context, now_ms);
+        let is_paced = self.pacer.record_usage(&self.context, now_ms, byte_count);
+        let is_full =
+            is_paced || byte_count >= allowance || commit.batches.len() == MAX_BLOCK_BATCHES;
         let has_room = !is_full && self.omissions.excess_bytes == 0;
         self.omissions.record_block(byte_count, allowance);
         (self.pacer).record_commit(commit.block.timestamp_ms, byte_count);

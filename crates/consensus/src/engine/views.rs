@@ -86,6 +86,7 @@ impl Consensus {
         self.pacemaker
             .start_view(&self.context, now_ms, certificate.view);
         self.omissions = OmissionMonitor::new(now_ms);
+        self.pacer.reset_usage(now_ms);
         tracing::info!(view = %certificate.view, leader = %self.get_leader(), "entered a view");
         if has_voted {
             self.relay_voted_blocks();

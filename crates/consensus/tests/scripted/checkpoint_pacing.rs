@@ -1,5 +1,7 @@
 //! Votes for a leader that orders 2,000 requests a second, whatever the checkpoints do.
 
+use std::collections::VecDeque;
+
 use vidalia_consensus::*;
 use vidalia_types::{Block, Period, limits::PERIOD_MS};
 
@@ -57,4 +59,56 @@ fn refuse_batches_but_no_empty_blocks_while_checkpoints_fall_behind() {
 fn vote_for_batches_again_in_a_signing_outage() {
     let counts = count_votes(|index| if index < 2 { 300 } else { 60_000 }, 10);
     assert_eq!((counts[6], counts[9]), (0, 20), "{counts:?}");
+}
+
+/// Two periods are signed after 1.3 s and all later ones after 0.7 s, so the limit never expires.
+/// Lane 1 has a backlog throughout. The leader orders 1,000 requests a second of it, and from 8 s on
+/// `compute_request_count(elapsed_ms)` in each round. Returns the time from then to the first complaint.
+fn measure_complaint_ms(compute_request_count: fn(u64) -> usize) -> Option<u64> {
+    let (mut harness, mut parent) = (Harness::start_with_rate(3, 4_000), None::<Block>);
+    let first = Period::from_timestamp(harness.now.unix_ms).0;
+    let (onset_ms, mut queued, mut sequence) = (4 * PERIOD_MS, VecDeque::new(), 0);
+    while harness.now.monotonic_ms < onset_ms + 60_000 {
+        let (now, round) = (harness.now, 1 + harness.now.monotonic_ms / 100);
+        if harness.has_complained() {
+            return Some(now.monotonic_ms - onset_ms);
+        }
+        let ended_count = now.monotonic_ms / PERIOD_MS;
+        let is_signed = |index: &u64| {
+            (index + 1) * PERIOD_MS + if *index < 2 { 1_300 } else { 700 } <= now.monotonic_ms
+        };
+        let signed_count = (0..ended_count).take_while(is_signed).count() as u64;
+        let [sealed, signed] = [ended_count, signed_count].map(|count| Period(first + count - 1));
+        harness.consensus.set_periods(now, sealed, signed);
+        let elapsed_ms = now.monotonic_ms.checked_sub(onset_ms);
+        let batch_count = elapsed_ms.map_or(100, compute_request_count) / 10;
+        while queued.len() < 20 {
+            sequence += 1;
+            let batch = build_batch(1, sequence, &build_request(0, 9 * 139));
+            queued.push_back(build_reference(&batch));
+            harness.deliver_message(1, Body::Batch(batch));
+        }
+        harness.deliver_reports(&[1, 2], [0, sequence, 0, 0]);
+        let mut block = harness.build_block(parent.as_ref(), 0, round);
+        block.batches.extend(queued.drain(..batch_count));
+        harness.deliver_block(&block, None);
+        harness.advance_time(100);
+        parent = Some(block);
+    }
+    None
+}
+
+#[test]
+fn complain_about_empty_blocks_while_checkpoints_limit_the_rate() {
+    let complaint_ms = measure_complaint_ms(|_| 0);
+    assert!(
+        complaint_ms.is_some_and(|ms| ms <= 5_000),
+        "{complaint_ms:?}"
+    );
+}
+
+#[test]
+fn complain_about_a_leader_that_lowers_the_limit_by_ordering_ever_less() {
+    assert_eq!(measure_complaint_ms(|_| 80), None);
+    assert!(measure_complaint_ms(|ms| 90 - 10 * (ms / 6_000).min(8) as usize).is_some());
 }
