@@ -465,7 +465,8 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [Tests that had become weaker](bugs/reviews/restored-tests.md)
 - [Restores, reboots and restart documents on real operators](bugs/reviews/restores-and-reboots-of-real-operators.md)
 - [Review of the tests that changed after 0.2.0](bugs/reviews/review-of-changed-tests-0.3.0.md)
-- [Review of the changed tests and of the removed known issues](bugs/reviews/review-of-changed-tests.md)
+- [Review of the tests that changed with flow control](bugs/reviews/review-of-changed-tests.md)
+- [Review of the changed tests and of the removed known issues](bugs/reviews/review-of-removed-known-issues.md)
 - [Review of the speed changes since `70071f00`](bugs/reviews/review-of-speed-changes.md)
 - [Review of the fixes and the acknowledgment path](bugs/reviews/seam-review-of-fixes.md)
 - [Review of the transport, shares, admission and execution](bugs/reviews/seam-review-of-inputs.md)
