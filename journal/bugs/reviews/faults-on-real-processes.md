@@ -22,6 +22,8 @@ A Python client ran beside each load. It opened ten accounts, rotated their keys
 | 1,036 malformed introductions of up to 3 MB | No effect |
 | 15 random schedules of kills, pauses, partitions and withheld shares of any subset, beside two Byzantine faults of `f` members | No violation and no unknown write |
 
+Five of these ran again with the pacer's fix, built with debug assertions, at load 130. No write was unknown. The replacement under loss then had one lag of 3.6 s and replaced 11 honest leaders, against 5 before; we did not find out why.
+
 No run broke promises 1 to 4, no operator crashed, no replaced key was accepted, and no honest operator served an invalid or stale block proof.
 
 **Findings.**
