@@ -87,6 +87,7 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [Ten harvests](decisions/ten-harvests.md)
 - [Peer transport and the threads of a node](decisions/transport.md)
 - [Rounds and batches without a common beat](decisions/unpaced-rounds.md)
+- [A slow start of verification jobs](decisions/verification-slow-start.md)
 - [Dating a version by its age](decisions/version-ages.md)
 - [Views, the result window and snapshots](decisions/views-and-snapshots.md)
 - [A wallet in a web page](decisions/wallet.md)

@@ -34,7 +34,8 @@ In the next series the median machine still spent 1.1 of 2.2 busy cores outside 
 so signatures, the log and the simulator are unchanged. The simulator therefore overstates a lane's bytes by 60%.
 
 An independent test on real processes found that an owner omitted keys at heights before its own snapshot, so peers had to fetch those batches. It now names no earlier height.
-A receiver that has just loaded a snapshot can still lack such a key for 128 blocks, and then fetches the batch.
+A receiver that has just loaded a snapshot tries that snapshot's keys, so it lacks only those replaced in the 128 blocks before, and then fetches the batch.
+That stays: snapshots would otherwise need a history of keys, and a request with a replaced key is rare unless it is deliberate.
 
 | Which key an omission means | Verdict |
 |---|---|

@@ -308,6 +308,30 @@ mod tests {
         assert_eq!(packed.unpack_batch(&keys), Ok(batch));
     }
 
+    /// The receiver tries the keys of its snapshot. It reports a mismatch, and so fetches the batch,
+    /// only for a request whose key was replaced between `key_height` and that snapshot.
+    #[test]
+    fn restore_batch_after_loading_a_snapshot_unless_it_omits_a_replaced_key() {
+        let rng = &mut StdRng::seed_from_u64(6);
+        let (replaced, rotated, unchanged) = (build_key(0, 0), build_key(0, 1), build_key(1, 0));
+        let mut owner_keys = SigningKeys::new(Height(0), vec![replaced, unchanged]);
+        owner_keys.record_block(Height(190), 2, [(AccountId(0), rotated)].into_iter());
+        let receiver_keys = SigningKeys::new(Height(190), vec![rotated, unchanged]);
+        for (owner_height, account, key, expected) in [
+            (200, 1, unchanged, None),
+            (200, 0, rotated, None),
+            (200, 0, replaced, Some(UnpackingError::Mismatch)),
+            (317, 0, replaced, Some(UnpackingError::Mismatch)),
+            (318, 0, replaced, None),
+        ] {
+            owner_keys.record_block(Height(owner_height), 2, std::iter::empty());
+            let batch = build_batch([draw_transfer(rng, account, key)].into_iter());
+            let packed = PackedBatch::pack_batch(&batch, &owner_keys).unwrap();
+            let actual = packed.unpack_batch(&receiver_keys);
+            assert_eq!(actual, expected.map_or(Ok(batch), Err), "at {owner_height}");
+        }
+    }
+
     /// Otherwise one account could make every operator fetch every batch.
     #[test]
     fn restore_batch_at_other_heights_while_an_account_keeps_rotating_its_key() {

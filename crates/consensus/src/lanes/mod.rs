@@ -2,6 +2,7 @@
 
 mod backlog;
 mod capacity;
+mod job_limit;
 mod neighbors;
 mod own;
 mod recent;
