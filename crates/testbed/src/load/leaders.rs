@@ -1,14 +1,18 @@
-//! Merges what testbed operators report about leaders.
+//! Merges what testbed operators report about leaders and about their schedule of faults.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use vidalia_simulator::FaultPlan;
 use vidalia_types::{Epoch, View};
 
+use super::faults::has_fault;
 use crate::operator::{api::FaultStatus, view_log::EndedView};
 
 /// A leader that is replaced within this time after its fault has ended still counts as faulty.
 const FAULT_EFFECT_MS: u64 = 2_000;
+
+/// The drivers of one load announce start times that differ by less than this.
+const MAX_START_DIFFERENCE_MS: u64 = 1_000;
 
 #[derive(Default)]
 pub struct LeaderReports {
@@ -17,6 +21,8 @@ pub struct LeaderReports {
     /// The earliest report of each view's end; `None` until an operator has answered.
     ended_views: Option<BTreeMap<(Epoch, View), EndedView>>,
     yielded_views: BTreeSet<(Epoch, View)>,
+    /// The time from which each operator counts its faults. It keeps the first that it is told.
+    load_starts_unix_ms: BTreeMap<usize, u64>,
 }
 
 impl LeaderReports {
@@ -24,6 +30,8 @@ impl LeaderReports {
         self.faulty_leaders
             .extend(status.has_led.then_some(operator));
         self.yielded_views.extend(status.yielded_views);
+        self.load_starts_unix_ms
+            .extend(status.load_start_unix_ms.map(|ms| (operator, ms)));
         let ended_views = self.ended_views.get_or_insert_default();
         for ended in status.ended_views {
             let earliest = ended_views
@@ -33,6 +41,17 @@ impl LeaderReports {
                 *earliest = ended;
             }
         }
+    }
+
+    /// Names the operators with a fault in `plan` that counted it from another time than `start_unix_ms`.
+    pub fn describe_other_starts(&self, plan: &FaultPlan, start_unix_ms: u64) -> Option<String> {
+        let starts = (self.load_starts_unix_ms.iter()).filter(|(operator, ms)| {
+            has_fault(plan, **operator) && ms.abs_diff(start_unix_ms) >= MAX_START_DIFFERENCE_MS
+        });
+        let operators = Vec::from_iter(starts.map(|(operator, _)| operator));
+        (!operators.is_empty()).then(|| {
+            format!("operators {operators:?} timed their faults by another load; restart them")
+        })
     }
 
     /// Counts the view changes since `start_unix_ms`, other than hand-overs, that replaced a leader
@@ -65,6 +84,30 @@ mod tests {
     use vidalia_types::OperatorId;
 
     use super::*;
+
+    #[test]
+    fn report_faulty_operators_that_follow_another_load() {
+        let plan = r#"{"faults": [{"at_ms": 0, "kind": "pause", "operators": [1, 2, 3]}]}"#;
+        let plan = FaultPlan::parse(plan).unwrap();
+        let mut reports = LeaderReports::default();
+        for (operator, start_ms, expected) in [
+            (0, 1_000, None),
+            (1, 10_999, None),
+            (2, 9_000, Some("operators [2]")),
+            (3, 11_000, Some("operators [2, 3]")),
+        ] {
+            let status = FaultStatus {
+                load_start_unix_ms: Some(start_ms),
+                ..FaultStatus::default()
+            };
+            reports.record_status(operator, status);
+            let description = reports.describe_other_starts(&plan, 10_000);
+            let names = description
+                .as_ref()
+                .and_then(|text| text.split(" timed").next());
+            assert_eq!(names, expected);
+        }
+    }
 
     #[test]
     fn count_each_replaced_honest_leader_once_without_hand_overs() {

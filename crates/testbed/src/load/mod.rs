@@ -134,13 +134,15 @@ pub async fn run_load<F: Future<Output = ()>>(
             .collect(),
         timeout_ms: options.timeout_ms,
     };
+    let mut faults_not_run = list_faults_not_run(plan, &leaders.faulty_leaders, duration_ms.into());
+    faults_not_run.extend(leaders.describe_other_starts(plan, start_ms));
     let report = block_in_place(|| Report {
         violations: check_histories(std::slice::from_ref(&history)),
         audited_receipt_count: *audit.as_ref().unwrap_or(&0),
         failures: Vec::from_iter(audit.err()),
         client: statistics,
         driver_cpu_seconds,
-        faults_not_run: list_faults_not_run(plan, &leaders.faulty_leaders, duration_ms.into()),
+        faults_not_run,
         replaced_honest_leader_count: leaders.count_replaced_honest_leaders(plan, start_ms),
         faulty_leaders: leaders.faulty_leaders,
         ..run.build_report()
