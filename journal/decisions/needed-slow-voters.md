@@ -78,4 +78,4 @@ The first timeout of a slow phase still replaces an honest leader, because nobod
 
 Under a sudden overload with half of the CPU time, slack and full blocks made 5 of 160 runs late by up to 1.1 s. So a late period now closes the window while the capacity is reduced.
 At least six of 800 runs are still late, by up to 1.5 s, all with a leader that freezes in the first seconds. Verification starves the core there, on simulated hardware whose threads have equal priorities. One verification job at a time under a
-backlog left 2 of 400 late instead of over 8, but would cap a real machine without IFMA at one core. A longer limit on the leader's silence changed nothing. Neither is built; [a slow start](verification-slow-start.md) of those jobs is.
+backlog left 2 of 400 late instead of over 8, but would cap a real machine without IFMA at one core. A longer limit on the leader's silence changed nothing. Neither is built; [a slow start](verification-slow-start.md) of those jobs was built and removed.

@@ -25,7 +25,7 @@ So the growing window enlarges the excess at the onset, but most of the lag is t
 |---|---|---|
 | One job at first; one more after at most 100 ms, one fewer after 200 ms; at most two for a vote | 0; 0; 1,470 ms | Jobs grow with the capacity, so this could keep a large machine at one job. |
 | The same for the time of a job that is just full | 0; 0; 1,604 ms | Scenario 41015 took 8.3 s at p99. A mistake of the experiment, which restarted the wait for a job, explained most of that. |
-| **150 and 400 ms, and no limit for a vote's batches** | 0; 0; 1,700 ms | Chosen: it leaves slow machines the most threads. |
+| **150 and 400 ms, and no limit for a vote's batches** | 0; 0; 1,700 ms | Built: it leaves slow machines the most threads. |
 
 Of all 800 runs of `sign_on_time_in_every_seed_with_half_of_the_cpu_time`, one is late, by 21 ms (seed 228). The next has a lag of 2,768 ms. The test is still expected to fail.
 
@@ -53,6 +53,11 @@ With a tenth of a core it is worse (`load healthy --operator-count 7 --cpu-milli
 | After, without the growing window | 15 | 3.2 s, 4.4 s |
 
 A likely remedy, not built: grow the window only while more than one job is allowed.
+
+## Decision
+
+The slow start is commit 5995be20, and **we removed it again**. It cured the onset of a twofold lack of CPU time, but two of three degraded scenarios and the tenfold lack were worse, no real machine had run it,
+and it was one more controller. The lateness at the onset stays a known issue.
 
 ## The bottleneck on 100 machines
 

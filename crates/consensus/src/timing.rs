@@ -107,8 +107,6 @@ pub(crate) struct Timing {
     /// A verification job holds this much time of the ordering rate: by default 2,000 to 5,000
     /// requests, beyond which the cost of a signature no longer falls.
     pub job_ms: Range<u64>,
-    /// A full job that is quicker permits one more at once, and one that is slower one fewer.
-    pub job_duration_ms: Range<u64>,
     /// A block holds at most this much time of the ordering rate.
     pub max_allowance_ms: u64,
     /// Bounds of the time between two batches of an owner that are not full.
@@ -192,7 +190,6 @@ impl Timing {
             load_ms: PERIOD_MS,
             max_batch_ms: timeout_ms / 3,
             job_ms: PERIOD_MS / 100..PERIOD_MS / 40,
-            job_duration_ms: PERIOD_MS * 3 / 40..PERIOD_MS / 5,
             max_allowance_ms: 6 * round_ms,
             batch_interval_ms: (2 * round_ms).div_ceil(3)..2 * round_ms,
             slow_round_ms: round_ms * 3 / 2,

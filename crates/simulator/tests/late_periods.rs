@@ -1,5 +1,7 @@
 //! Cases with at most `f` faulty members in which a period is signed late, or not at all.
 
+use std::ops::Range;
+
 use vidalia_consensus::Body;
 use vidalia_replica::Message;
 use vidalia_simulator::{
@@ -54,7 +56,7 @@ fn sign_on_time_with_half_of_the_cpu_time_that_the_load_needs() {
     }
 }
 
-fn check_overload_with_half_of_the_cpu_time(seeds: impl IntoIterator<Item = u64>) {
+fn check_overload_with_half_of_the_cpu_time(seeds: Range<u64>) {
     for seed in seeds {
         for name in ["overload-frozen", "overload"] {
             let report = run_case(name, 7, |test| {
@@ -73,17 +75,10 @@ fn sign_on_time_in_ten_seeds_with_half_of_the_cpu_time() {
     check_overload_with_half_of_the_cpu_time(43..53);
 }
 
-/// Four verification jobs at the onset of the load would starve the threads that vote.
-#[test]
-fn sign_on_time_when_the_leader_freezes_at_the_onset_of_an_overload() {
-    check_overload_with_half_of_the_cpu_time([15, 233, 256, 385]);
-}
-
 #[test]
 #[should_panic(expected = "known issue: a sudden overload makes a period late")]
 fn sign_on_time_in_every_seed_with_half_of_the_cpu_time() {
-    // The order only saves time: seed 228 is late.
-    check_overload_with_half_of_the_cpu_time((228..400).chain(0..228));
+    check_overload_with_half_of_the_cpu_time(0..400);
 }
 
 #[test]

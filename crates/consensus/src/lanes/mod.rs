@@ -2,7 +2,6 @@
 
 mod backlog;
 mod capacity;
-mod job_limit;
 mod neighbors;
 mod own;
 mod recent;

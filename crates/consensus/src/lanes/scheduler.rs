@@ -18,7 +18,6 @@ use vidalia_types::{Batch, BatchDigest, ParsedBatch};
 
 use super::{
     Lanes,
-    job_limit::JobLimit,
     recent::SharedRequests,
     verdict::VerifiedBatches,
     verification::{Group, start_job},
@@ -35,8 +34,7 @@ pub(crate) struct ReceivedBatch {
     pub digest: BatchDigest,
     pub batch: Arc<Batch>,
     pub weight: usize,
-    /// When the job that verifies it began.
-    start_ms: Option<u64>,
+    is_running: bool,
 }
 
 /// The lane, sequence and sender of a batch. No sender can displace another's version.
@@ -50,12 +48,8 @@ impl ReceivedBatch {
             digest: batch.header.compute_digest(&context.local.registry_id),
             weight: compute_weight(&batch.payload),
             batch: Arc::new(batch),
-            start_ms: None,
+            is_running: false,
         }
-    }
-
-    fn is_running(&self) -> bool {
-        self.start_ms.is_some()
     }
 
     fn get_key(&self) -> Key {
@@ -87,7 +81,6 @@ pub(crate) struct Scheduler {
     sender_bytes: Vec<[usize; 2]>,
     running_bytes: usize,
     running_job_count: usize,
-    job_limit: JobLimit,
     /// The weight of all batches that have left the queues.
     removed_bytes: u64,
     /// When the current measurement of the delay began, and the `removed_bytes` at which it ends.
@@ -111,7 +104,6 @@ impl Scheduler {
             sender_bytes: vec![[0; 2]; member_count],
             running_bytes: 0,
             running_job_count: 0,
-            job_limit: JobLimit::new(),
             removed_bytes: 0,
             measurement: (0, 0),
             delay_ms: 0,
@@ -188,7 +180,7 @@ impl Scheduler {
         self.queues[key.0]
             .batches
             .get(&key)
-            .filter(|received| !received.is_running())
+            .filter(|received| !received.is_running)
     }
 
     fn remove_batch(&mut self, key: Key) -> Option<ReceivedBatch> {
@@ -196,7 +188,7 @@ impl Scheduler {
         self.queues[key.0].byte_count -= received.weight;
         self.removed_bytes += received.weight as u64;
         *self.get_sender_bytes(&received) -= received.weight;
-        self.running_bytes -= usize::from(received.is_running()) * received.weight;
+        self.running_bytes -= usize::from(received.is_running) * received.weight;
         Some(received)
     }
 
@@ -206,7 +198,7 @@ impl Scheduler {
         is_removed: impl Fn(&ReceivedBatch) -> bool,
     ) -> Vec<ReceivedBatch> {
         let batches = self.queues.iter().flat_map(|queue| queue.batches.values());
-        let removed = batches.filter(|received| !received.is_running() && is_removed(received));
+        let removed = batches.filter(|received| !received.is_running && is_removed(received));
         let keys = Vec::from_iter(removed.map(ReceivedBatch::get_key));
         keys.into_iter()
             .filter_map(|key| self.remove_batch(key))
@@ -281,7 +273,7 @@ impl Scheduler {
             .filter(|sequence| state.get_slot(*sequence).is_none())
             .map_while(move |sequence| {
                 let versions = self.iterate_versions(lane, sequence);
-                let received = versions.min_by_key(|received| !received.is_running())?;
+                let received = versions.min_by_key(|received| !received.is_running)?;
                 let room = lanes.compute_room(
                     context,
                     now_ms,
@@ -290,10 +282,10 @@ impl Scheduler {
                     added_bytes,
                 );
                 added_bytes.0 += received.weight;
-                added_bytes.1 += usize::from(!received.is_running()) * received.weight;
+                added_bytes.1 += usize::from(!received.is_running) * received.weight;
                 (state.is_vacant(sequence) && (is_own || room > 0)).then_some(received)
             })
-            .filter(|received| !received.is_running())
+            .filter(|received| !received.is_running)
     }
 
     fn compute_eligible_bytes(&self, state: (&Context, u64, &Lanes)) -> usize {
@@ -350,10 +342,7 @@ impl Scheduler {
                 1 => required_bytes > 0,
                 _ => false,
             };
-            let is_full = required_bytes.max(eligible_bytes) >= job_bytes.start;
-            let is_limited =
-                required_bytes == 0 && self.job_limit.is_reached(self.running_job_count);
-            if is_limited || !(is_due || is_full) {
+            if !is_due && required_bytes.max(eligible_bytes) < job_bytes.start {
                 return;
             }
             let backlog_bytes = usize::from(required.is_empty()) * eligible_bytes;
@@ -376,7 +365,7 @@ impl Scheduler {
         let (end_bytes, mut groups) = (self.running_bytes + max_bytes, BTreeMap::new());
         for key in required {
             if self.running_bytes < end_bytes && self.find_waiting(key).is_some() {
-                self.add_to_job((state.0, state.1), &mut groups, key);
+                self.add_to_job(state.0, &mut groups, key);
             }
         }
         let quantum_bytes = TRANSFER_BYTES.max(state.0.limits.job_bytes.start / self.queues.len());
@@ -396,7 +385,7 @@ impl Scheduler {
                 }
                 Some((key, weight)) => {
                     *deficit_bytes -= weight;
-                    self.add_to_job((state.0, state.1), &mut groups, key);
+                    self.add_to_job(state.0, &mut groups, key);
                     self.next_lane = lane;
                     turns.push_front(lane);
                 }
@@ -405,17 +394,12 @@ impl Scheduler {
         groups.into_values().collect()
     }
 
-    fn add_to_job(
-        &mut self,
-        (context, now_ms): (&Context, u64),
-        groups: &mut BTreeMap<usize, Group>,
-        key: Key,
-    ) {
+    fn add_to_job(&mut self, context: &Context, groups: &mut BTreeMap<usize, Group>, key: Key) {
         let received = self.queues[key.0]
             .batches
             .get_mut(&key)
             .expect("the batch is waiting");
-        received.start_ms = Some(now_ms);
+        received.is_running = true;
         self.running_bytes += received.weight;
         let group = groups.entry(received.sender).or_insert_with(|| Group {
             sender: received.sender,
@@ -441,13 +425,9 @@ impl Scheduler {
             return valid;
         }
         self.running_job_count -= 1;
-        let (mut weight, mut start_ms) = (0, now_ms);
         for verdict in result.verdicts {
             for (lane, sequence) in &verdict.positions {
-                if let Some(received) = self.remove_batch((*lane, *sequence, verdict.sender)) {
-                    weight += received.weight;
-                    start_ms = received.start_ms.unwrap_or(start_ms);
-                }
+                self.remove_batch((*lane, *sequence, verdict.sender));
             }
             if let Some(batches) = verdict.batches {
                 valid.extend(verdict.positions.iter().map(|(lane, _)| *lane).zip(batches));
@@ -458,8 +438,6 @@ impl Scheduler {
                 self.extract_waiting(|received| received.sender == verdict.sender);
             }
         }
-        self.job_limit
-            .record_job(context, weight, now_ms - start_ms);
         assert!(
             self.running_job_count > 0 || self.running_bytes == 0,
             "running_bytes is {} without a running job",

@@ -9,8 +9,6 @@ use crate::harness::*;
 
 /// Three batches with this padding fill a job, which grows to a quarter of a longer backlog.
 const PADDING_BYTES: usize = 100_000;
-/// Two batches with this padding just fill a job.
-const HALF_JOB_BYTES: usize = 139_000;
 
 /// Handles `body` without a poll, so that no job starts.
 fn enqueue_message(harness: &mut Harness, from: u16, body: Body) {
@@ -52,43 +50,9 @@ fn finish_job(harness: &mut Harness, job: Job<VerifiedBatches>) -> Vec<u64> {
     harness.read_held_sequences()
 }
 
-/// Runs one full job of `lane` for each of `durations_ms`.
-fn run_full_jobs(harness: &mut Harness, lane: u16, durations_ms: &[u64]) {
-    for (index, duration_ms) in (0..).zip(durations_ms) {
-        for sequence in [2 * index + 1, 2 * index + 2] {
-            let batch = build_batch(lane, sequence, &build_request(0, HALF_JOB_BYTES));
-            enqueue_message(harness, lane, Body::Batch(batch));
-        }
-        let job = take_jobs(harness).remove(0);
-        harness.now.monotonic_ms += duration_ms;
-        (harness.consensus).handle_verified_batches(harness.now, job.run());
-    }
-}
-
-#[test]
-fn run_one_more_job_after_a_quick_one_and_one_fewer_after_a_slow_one() {
-    for (durations_ms, expected_count) in [
-        (&[][..], 1),
-        (&[150], 2),
-        (&[160], 1),
-        (&[10, 10, 400], 3),
-        (&[10, 10, 420], 2),
-        (&[420], 1),
-    ] {
-        let mut harness = Harness::start_fresh(3);
-        run_full_jobs(&mut harness, 2, durations_ms);
-        for lane in [0, 1] {
-            enqueue_batches(&mut harness, lane, 8, PADDING_BYTES);
-        }
-        let actual_count = take_jobs(&mut harness).len();
-        assert_eq!(actual_count, expected_count, "after {durations_ms:?}");
-    }
-}
-
 #[test]
 fn verify_backlog_in_four_bounded_jobs_that_alternate_between_senders() {
-    let mut harness = Harness::start_with_members(3, 5);
-    run_full_jobs(&mut harness, 4, &[0; 4]);
+    let mut harness = Harness::start_fresh(3);
     for (lane, count) in [(0, 8), (1, 8), (2, 2)] {
         enqueue_batches(&mut harness, lane, count, PADDING_BYTES);
     }
@@ -96,12 +60,7 @@ fn verify_backlog_in_four_bounded_jobs_that_alternate_between_senders() {
     let actual: Vec<_> = jobs.map(|job| finish_job(&mut harness, job)).collect();
     assert_eq!(
         actual,
-        [
-            [2, 2, 1, 0, 8],
-            [4, 3, 2, 0, 8],
-            [5, 5, 2, 0, 8],
-            [7, 6, 2, 0, 8]
-        ]
+        [[2, 2, 1, 0], [4, 3, 2, 0], [5, 5, 2, 0], [7, 6, 2, 0]]
     );
 }
 
