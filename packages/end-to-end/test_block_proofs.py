@@ -94,16 +94,16 @@ def test_read_block_proofs_in_every_way_in_javascript(
 def test_prove_live_checkpoint_with_a_fast_clock(
     devnet: Devnet, applications: dict[str, Application]
 ) -> None:
-    registry, key = devnet.read_registry(), read_holder_key(devnet, 817)
+    registry, key = devnet.read_registry(), read_holder_key(devnet, 820)
     with Client(registry) as client:
-        client.pledge_receipt(key, 817, BANK)
+        client.pledge_receipt(key, 820, BANK)
     with Client(registry, get_time_ms=lambda: get_unix_ms() + YEAR_MS) as client:
-        assert client.fetch_proof(817, pledgee=BANK).receipt.version == 1
+        assert client.fetch_proof(820, pledgee=BANK).receipt.version == 1
     source = f"""
         import {{ Client }} from "vidalia-client";
         const getTimeMs = () => Date.now() + {YEAR_MS};
         const client = new Client({devnet.registry_file.read_text()}, {{ getTimeMs }});
-        console.log((await client.fetchProof({{ receipt: 817, pledgee: {BANK} }})).receipt.version);
+        console.log((await client.fetchProof({{ receipt: 820, pledgee: {BANK} }})).receipt.version);
     """
     assert applications["javascript"].run_source(source).strip() == "1"
 
