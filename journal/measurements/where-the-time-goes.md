@@ -172,15 +172,62 @@ Cost of the series: 101 core-hours.
 
 Does scenario 41015 fail without the removed limit, and which other causes do three scenarios show that were drawn at random (463756, 897209, 669832)? The simulator shows none of the real failures, so cures need real traces.
 
+## Without the limit (158b9469)
+
+All machines had IFMA. From here on, times are the worst driver's in ms, one run each, and the stages are p50; p99 at the operators.
+
+| Scenario | Block proof, p50; p99 | Maximum lag | Unknown outcomes | Honest leaders replaced | Own batch | To the proposal | First round | Second round | To the signature |
+|---|---|---|---|---|---|---|---|---|---|
+| 41015 | 4,524; **24,522** | 2,596 | **22,563** | **4** | 300; 1,970 | 1,223; 4,978 | 447; 901 | 353; 966 | 647; 1,244 |
+| 897209 | 1,598; **5,318** | **3,525** | 0 | 0 | 238; 753 | 379; 1,744 | 208; 399 | 190; 399 | 203; 513 |
+| 669832 | 2,836; **13,797** | **3,633** | **588** | **1** | 248; 780 | 454; 1,915 | 222; 432 | 202; 432 | 340; 1,046 |
+| 463756 | 20,000; **35,075** | **8,066** | **282,107** | **13** | 247; 2,390 | 804; 8,328 | 244; 666 | 184; 1,219 | 379; 1,436 |
+
+So the removed limit was not the cause. [Needed slow voters](../decisions/needed-slow-voters.md) has the causes. The wait for the own batch is overstated in scenarios, because the report cannot tell which
+submissions were dropped as copies. In the earlier run of 9008 with the limit, an operator that was to be killed kept logging, so that run was milder than its file. Cost: 135 core-hours.
+
 ## The fifth question
 
 All four scenarios failed, and the slowest needed machine was saturated. What does its CPU time go to, what writes the hundreds of megabytes that stall its disk, and do unpaced rounds and
 proofs under the last signed block gain on real machines what they do in the simulator?
 
+## With unpaced rounds and pacing by late checkpoints (99e6d76d)
+
+**No machine had IFMA.** From here on a client reads its block proof from a near, quick operator instead of a uniformly drawn one, which is worth up to 90 ms at p50 and 300 at p99.
+Scenarios follow each other on one registry, each on its own share of the receipts and after a restart of all operators.
+
+| | Block proof, p50; p99 | Acknowledgment p99 | Maximum lag | Honest leaders replaced | Own batch | To the proposal | First round | Second round | To the signature |
+|---|---|---|---|---|---|---|---|---|---|
+| Limit, healthy | 192 | 168 | | | 0 | 12 | 40 | 40 | 40 |
+| Healthy, 30 s | 376; 604 | 578 | 580 | | 40; 94 | 74; 195 | 63; 89 | 63; 88 | 67; 128 |
+| 41015 | 1,851; **5,441** | 5,155 | 1,633 | **4** | 248; 1,129 | 709; 2,185 | 309; 959 | 217; 892 | 451; 1,017 |
+| 669832 | 1,604; **8,331** | 7,339 | 1,842 | 0 | 185; 491 | 435; 1,356 | 186; 375 | 173; 410 | 275; 919 |
+
+No outcome was unknown. Healthy, a nonce read took 522 ms at p99 and a checkpoint proof 2,457. The operators' 322 ms are 2.2 times their limit.
+
+A profile of an operator in a burst is flat: verification 37%, execution 19%, the core 16%, HTTP 12%, reads 5% and the log 3.5%. The tunnel and the kernel took as much again as the whole operator.
+We considered own IFMA code for signatures. By instruction count it would save 0.15 of a slow machine's cores, for a second verifier that CI cannot run, so we did not write it.
+
+The disks' stalls of 1 to 4 s did not recur once the script stopped copying directories and called `sync`. The machines were others too, so their cause is not established. Cost: 65 core-hours.
+
 ## The sixth question
 
 Do smaller batches, fewer TCP acknowledgments, slack in the deadlines and the clients' new retries bring 41015, 463756 and a new scenario (622436) within 3 s? Do mirrors on their own machines serve
 125,000 proofs a second without delaying the writes, and do unpaced rounds hold 75,000 transfers a second?
+
+## With slack in the deadlines and packed batches (8f9ce2fa)
+
+All machines had IFMA. On one of them, 1,500 seeded batches got the same verdicts from the AVX2 code, the IFMA code and single verification.
+
+| | Block proof, p50; p99; p99.9; maximum | Acknowledgment p99 | Maximum lag | Honest leaders replaced |
+|---|---|---|---|---|
+| Healthy, beside 125,000 proofs/s through ten mirrors, 25 s | 440; 730; 1,052; 1,389 | **661** | 386 | 0 |
+| 75,000/s, 30 s | 744; **2,669**; 3,064; 3,305 | 2,122 | 821 | 0 |
+| 41015 | 1,534; **5,092**; **6,276**; 7,322 | 3,863 | 1,391 | **1** |
+| 463756 | 1,293; 2,745; 3,246; 3,522 | 2,477 | 2,004 | 0 |
+| 622436, not tuned on | 1,029; 1,811; 2,346; 2,646 | 1,633 | 1,180 | 0 |
+
+No outcome was unknown, and all 3,125,760 proofs verified. In the first two rows one driver lacked CPU time: the other five had a p99 of 563 to 585 and of 1,020 to 1,054. Cost: 91 core-hours.
 
 ## The seventh question
 
@@ -188,3 +235,34 @@ Do the remaining known scenarios (9008, 201, 669832, 897209) hold now, and does 
 
 On the same machines afterwards: does 75,000/s hold for 150 s, what commits under overload with and without 33 faulty, does the main job hold with 600 million receipts on a slow disk, and how long does the
 rebuild of one loaded operator take?
+
+## Capacity and size (f63593f1)
+
+All machines had IFMA.
+
+**Four scenario runs were invalid, by faults of our scripts.** In 41015, two of six drivers did not start; it still took 5.4 s at p99, while three needed machines lost a third to three fifths of their CPU time.
+The script then restarted the operators while a driver was still auditing, and that driver announced its old start time, so 9008, 201 and 897209 ran without their faults. Their p99 of 1.26 to 1.37 s looked like
+a success, and only a missing faulty leader gave it away. They show the lossy network alone. The testbed now reports such operators in `faults_not_run`.
+
+| | Block proof, p50; p99 | Committed per second | Maximum lag | Honest leaders replaced |
+|---|---|---|---|---|
+| 75,000/s for 150 s | 683; 1,062 | 74,851 | 978 | 0 |
+| 180,000/s offered for 20 s | timeout | 96,000 in seconds 4 to 35 | 938 | 0 |
+| The same while 33 withhold votes and shares | timeout | **33,000** in seconds 4 to 27 | 2,723 | **4** |
+| 600 million receipts without terms, a tenth of the writes on old ones, slow disks, 30 s | 395; 631 | 29,813 | 584 | 0 |
+
+The stages at 600 million are those at 80 million: 42, 56, 64, 64, 75 and 14 ms. Memory peaked at 6.3 GiB. A machine's disk did not safely hold 800 million.
+
+**Overload with 33 faulty is a miss.** We did not measure the capacity with those faults; the scenarios commit 40,000 to 45,000 a second for seconds at a time. The run has no trace. Its clients sent 134,000 of 213,000 calls as
+hedges, and every vote needs the machines that have the least time to refuse them.
+
+**A restart of all misses 20 s in every run.** In ten restarts at 80 million, the median operator signed after 12 to 20 s and the slowest after 24 to 36 s; at 600 million after 19 and 51 s. A typical
+operator reads its snapshot for 5.6 s, verifies the root for 6.2 s, and waits 3.4 s for a quorum. Alone on idle cores all that takes 8.5 s. All machines hash at once, and a few of them are two to three times as slow as the rest.
+
+**A rebuild of one of the 100**, with 23.6 GB of state and 30,000 transfers a second for its first 140 s: the operator voted after 99 s, and had all terms after 240 s. That is 100 MB/s on a link without a cap, while the
+tunnel and the operator left no core idle, so it says nothing about the ratio to a link's time. The snapshot arrived in 15 s and loaded in 22; the rest of the 99 s was catching up. The other operators'
+block proofs took 556 to 846 ms at p99 over those 150 s, acknowledgments 553 to 683, and nonce reads 514 to 649.
+
+## The eighth question
+
+With the scripts corrected, do 9008, 201, 41015 and two scenarios drawn at random (869698, 361380) hold on the current code?
