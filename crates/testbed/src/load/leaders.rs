@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use vidalia_simulator::FaultPlan;
 use vidalia_types::{Epoch, View};
 
-use super::faults::has_fault;
+use super::faults::{has_fault, list_faults_not_run};
 use crate::operator::{api::FaultStatus, view_log::EndedView};
 
 /// A leader that is replaced within this time after its fault has ended still counts as faulty.
@@ -43,8 +43,20 @@ impl LeaderReports {
         }
     }
 
+    /// Describes the faults of `plan` that had no effect on the load from `start_unix_ms`.
+    pub fn list_faults_not_run(
+        &self,
+        plan: &FaultPlan,
+        start_unix_ms: u64,
+        duration_ms: u64,
+    ) -> Vec<String> {
+        let mut faults = list_faults_not_run(plan, &self.faulty_leaders, duration_ms);
+        faults.extend(self.describe_other_starts(plan, start_unix_ms));
+        faults
+    }
+
     /// Names the operators with a fault in `plan` that counted it from another time than `start_unix_ms`.
-    pub fn describe_other_starts(&self, plan: &FaultPlan, start_unix_ms: u64) -> Option<String> {
+    fn describe_other_starts(&self, plan: &FaultPlan, start_unix_ms: u64) -> Option<String> {
         let starts = (self.load_starts_unix_ms.iter()).filter(|(operator, ms)| {
             has_fault(plan, **operator) && ms.abs_diff(start_unix_ms) >= MAX_START_DIFFERENCE_MS
         });

@@ -23,9 +23,7 @@ pub use self::signer::MAX_LIFETIME_MS;
 use self::{
     clock::LoadClock,
     cold_job::ColdClientSettings,
-    faults::{
-        get_start_delay_ms, list_faults_not_run, list_liveness_exemptions, list_lying_operators,
-    },
+    faults::{get_start_delay_ms, list_liveness_exemptions, list_lying_operators},
     observer::{OperatorMonitor, observe_checkpoints},
     scheduler::{Scheduler, SendOptions},
     signer::WorkloadSigner,
@@ -134,15 +132,13 @@ pub async fn run_load<F: Future<Output = ()>>(
             .collect(),
         timeout_ms: options.timeout_ms,
     };
-    let mut faults_not_run = list_faults_not_run(plan, &leaders.faulty_leaders, duration_ms.into());
-    faults_not_run.extend(leaders.describe_other_starts(plan, start_ms));
     let report = block_in_place(|| Report {
         violations: check_histories(std::slice::from_ref(&history)),
         audited_receipt_count: *audit.as_ref().unwrap_or(&0),
         failures: Vec::from_iter(audit.err()),
         client: statistics,
         driver_cpu_seconds,
-        faults_not_run,
+        faults_not_run: leaders.list_faults_not_run(plan, start_ms, duration_ms.into()),
         replaced_honest_leader_count: leaders.count_replaced_honest_leaders(plan, start_ms),
         faulty_leaders: leaders.faulty_leaders,
         ..run.build_report()
