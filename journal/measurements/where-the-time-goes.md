@@ -266,3 +266,22 @@ block proofs took 556 to 846 ms at p99 over those 150 s, acknowledgments 553 to 
 ## The eighth question
 
 With the scripts corrected, do 9008, 201, 41015 and two scenarios drawn at random (869698, 361380) hold on the current code?
+
+## Scenarios on the current code (5c874b95)
+
+The machines of the previous series, on which three or more honest ones lost 50 to 60% of their CPU time to their hosts.
+
+| Scenario | Block proof, p50; p99; p99.9; maximum | Maximum lag | Unknown outcomes | Honest leaders replaced |
+|---|---|---|---|---|
+| 201 | 1,004; 1,661; 3,567; 6,117 | 1,856 | 0 | 0 |
+| 9008 | 1,501; **13,566**; **19,903**; **22,888** | 2,560 | 0 | **1** |
+| 41015 | 10,428; **22,983**; **30,247**; **34,379** | **5,006** | **72,028** | **5** |
+| 869698, not tuned on | 1,684; **8,555**; **11,527**; **13,094** | 1,359 | 0 | **3** |
+
+- **9008.** After second 30 faulty lanes flood, and checkpoints need those machines. Rounds stay at 100 to 160 ms, but only 18,000 to 27,000 requests a second commit for 20 s, so clients queue.
+  That fits the pacing by late checkpoints, which keeps promise 5 at the rate of a machine that has less than one core left.
+- **41015.** Seven view changes in seconds 30 to 40 commit 4,000 requests a second. Then every vote needs machines with 5% idle time, and the backlog does not drain until the faults end.
+  The same scenario took 5.1 s on other machines and 8f9ce2fa, which also had one such machine. **We cannot tell the machines from the later changes** to the pacing and to verification, because no run alternated the builds.
+- On such a machine the operator computes on 0.8 cores, of which snapshots, the index, HTTP and reads take a quarter. Suspending those while its vote is needed is untried.
+
+The next series should alternate 8f9ce2fa and the current code on one set of machines.

@@ -160,7 +160,9 @@ def repair_receipts(season: Season) -> None:
     season.record_parties(
         commit_act(season, "void", "--receipt", VOID_RECEIPT), {VOID_RECEIPT: held}
     )
-    commit_act(season, "rekey", "--account", BUYER, "--new-key", season.directory / "new.key")
+    key_file = season.directory / "replacement.key"
+    run_json_command(season.devnet.binary, "keygen", "--output", key_file, "--json")
+    commit_act(season, "rekey", "--account", BUYER, "--new-key", key_file)
     wait_for_cause(season, 701, "restored_pledge", (BUYER, BANK))
     wait_for_cause(season, VOID_RECEIPT, "void", (LEDGER_ACCOUNT, None))
 
