@@ -284,4 +284,9 @@ The machines of the previous series, on which three or more honest ones lost 50 
   The same scenario took 5.1 s on other machines and 8f9ce2fa, which also had one such machine. **We cannot tell the machines from the later changes** to the pacing and to verification, because no run alternated the builds.
 - On such a machine the operator computes on 0.8 cores, of which snapshots, the index, HTTP and reads take a quarter. Suspending those while its vote is needed is untried.
 
+**The run of 361380 is invalid.** The fault `old_disk` of 869698 copies a whole data directory, which a capped disk did not finish within that run, so at least one such member never got as far as its old disk. Our script then restarted
+all operators, and 23 had incomplete directories and began to rebuild. 17 of them were not among the next 33 faulty, so the registry lacked a quorum and halted. The one driver that reported found only late periods.
+
+This series and the previous one cost 342 core-hours.
+
 The next series should alternate 8f9ce2fa and the current code on one set of machines.
