@@ -58,7 +58,8 @@ fn list_parameters<T: JsonSchema>(generator: &mut SchemaGenerator) -> Vec<Value>
 
 impl Document {
     pub fn new(title: &str, introduction: &str) -> Self {
-        let info = json!({"title": title, "version": "1", "description": introduction});
+        let version = env!("CARGO_PKG_VERSION");
+        let info = json!({"title": title, "version": version, "description": introduction});
         Self {
             generator: create_settings().for_serialize().into_generator(),
             input_generator: create_settings().into_generator(),
