@@ -218,6 +218,11 @@ def refuse_pruned_history(http: httpx.Client, path: str, body: bytes) -> httpx.R
     return forward_call(http, path, body)
 
 
+def refuse_unindexed_history(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
+    """Answers as an operator without a history index."""
+    return build_refusal("disabled") if "/history" in path else forward_call(http, path, body)
+
+
 def test_hold_and_lift_as_the_registrar(gateway: Gateway, tmp_path: Path) -> None:
     order: JsonObject = {"order": "ab" * 32}
     keys = [gateway.describe_signer(officer)["public_key"] for officer in (73, 74)]
@@ -251,12 +256,13 @@ def test_hold_and_lift_as_the_registrar(gateway: Gateway, tmp_path: Path) -> Non
     held, restored = [(70, "hold"), (170, "hold"), (270, "hold")], (70, "restored_pledge")
     # A hold does not name the pledgee.
     expected = [[*held, (70, "lift"), restored], [held[0], restored], [held[1]], []]
-    with (
-        start_proxy(gateway.devnet.read_registry(), refuse_pruned_history) as registry,
-        start_gateway(gateway.devnet, tmp_path / "pruned", registry=registry) as pruned,
-        ThreadPoolExecutor() as pool,
-    ):
-        for service in (gateway, pruned):
+    for handle_call in (forward_call, refuse_pruned_history, refuse_unindexed_history):
+        directory = tmp_path / handle_call.__name__
+        with (
+            start_proxy(gateway.devnet.read_registry(), handle_call) as registry,
+            start_gateway(gateway.devnet, directory, registry=registry) as service,
+            ThreadPoolExecutor() as pool,
+        ):
             assert list(pool.map(partial(list_causes, service), portfolios)) == expected
 
 

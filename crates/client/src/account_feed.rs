@@ -1,12 +1,16 @@
 //! The changes of one account, from a portfolio proof on.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use vidalia_types::{
     AccountId, Height, Period, ReceiptId, SiteId, SystemKey, SystemRecord,
     queries::{
-        Change, ChangeCause, ChangeKind, ChangePage, PageQuery, SuspendedSites, get_cursor_height,
+        Change, ChangeCause, ChangeFilter, ChangeKind, ChangePage, PageQuery, SuspendedSites,
+        get_cursor_height,
     },
 };
 use vidalia_verify::{AccountTracker, PortfolioProof, SiteChange};
@@ -193,33 +197,50 @@ impl Client {
                 && change.order.is_some()
                 && !tracker.receipts.contains_key(&id)
             {
-                lookups.push(self.find_prior_pledge((id, change), account, period));
+                let lookup = self.fetch_prior_pledgee(id, change, period);
+                lookups.push(lookup.map(move |result| (id, change, result)));
             }
         }
-        let pledges: Vec<_> = stream::iter(lookups)
-            .buffered(MAX_CONCURRENT_LOOKUPS)
-            .try_collect()
-            .await?;
-        (pledges.into_iter().flatten()).for_each(|hold| tracker.add_enforced_pledge(hold));
+        let results: Vec<_> = (stream::iter(lookups).buffered(MAX_CONCURRENT_LOOKUPS))
+            .collect()
+            .await;
+        let mut unindexed_holds = BTreeMap::new();
+        for (id, hold, result) in results {
+            if let Err(ReadError::Refused(_)) = result {
+                unindexed_holds.insert(id, hold);
+            } else if result? == Some(account) {
+                tracker.add_enforced_pledge(hold);
+            }
+        }
+        let filter = ChangeFilter::from_account(Some(account));
+        let fetch_page =
+            |query, height| self.fetch_changes_since(query, period, filter.clone(), height);
+        // The feed omits the pledges to other accounts, so only the result `account` is exact.
+        let pledgees = (self.fetch_later_pledgees(&unindexed_holds, period, fetch_page)).await?;
+        for (id, hold) in unindexed_holds {
+            if pledgees[&id] == Some(account) {
+                tracker.add_enforced_pledge(hold);
+            }
+        }
         Ok(())
     }
 
-    /// Returns `hold`, a change of receipt `id` up to `period`, unless the pledgee from before it is
-    /// known not to be `pledgee`. Only operators without a history index leave that unknown.
-    async fn find_prior_pledge<'a>(
+    /// Returns the pledgee of receipt `id` before `hold`, which is not after `period`. Operators
+    /// without a history index refuse this read.
+    async fn fetch_prior_pledgee(
         &self,
-        (id, hold): (ReceiptId, &'a Change),
-        pledgee: AccountId,
+        id: ReceiptId,
+        hold: &Change,
         period: Option<Period>,
-    ) -> Result<Option<&'a Change>, ReadError> {
-        let prior_pledgee = match self.fetch_earlier_pledgee(id, hold).await {
-            Err(ReadError::Refused(_)) => self.fetch_later_pledgee(id, hold, period).await,
-            result => result,
-        };
-        match prior_pledgee {
-            Err(ReadError::Refused(_)) => Ok(Some(hold)),
-            result => Ok((result? == Some(pledgee)).then_some(hold)),
+    ) -> Result<Option<AccountId>, ReadError> {
+        match self.fetch_earlier_pledgee(id, hold).await {
+            Err(ReadError::Refused(_)) => {}
+            result => return result,
         }
+        let fetch_page =
+            |query, height| self.fetch_receipt_changes_since(id, query, period, height);
+        let holds = BTreeMap::from([(id, hold)]);
+        Ok((self.fetch_later_pledgees(&holds, period, fetch_page)).await?[&id])
     }
 
     /// Returns the pledgee after the change of receipt `id` that precedes `hold`. Operators refuse
@@ -245,35 +266,47 @@ impl Client {
         }
     }
 
-    /// Returns the pledgee that the end of `hold` has restored, or else the one in its record. It
-    /// needs no block before `hold`, which is not after `period`.
-    async fn fetch_later_pledgee(
+    /// Returns for each of `holds` the pledgee that its end has restored, or else the one in its
+    /// record. `fetch_page` reads changes up to a height, and needs no block before the holds, which
+    /// are not after `period`.
+    async fn fetch_later_pledgees<F: Future<Output = Result<ChangePage, ReadError>>>(
         &self,
-        id: ReceiptId,
-        hold: &Change,
+        holds: &BTreeMap<ReceiptId, &Change>,
         period: Option<Period>,
-    ) -> Result<Option<AccountId>, ReadError> {
-        let key = SystemKey::Hold(id);
+        fetch_page: impl Fn(PageQuery, Height) -> F,
+    ) -> Result<BTreeMap<ReceiptId, Option<AccountId>>, ReadError> {
         let target = period.map_or(ProofTarget::Current, ProofTarget::NotBefore);
-        let proof = self.fetch_system_proof(key, target).await?;
-        let (mut cursor, limit) = (Some(hold.cursor), Some(PAGE_LENGTH));
-        loop {
-            let query = PageQuery { cursor, limit };
-            let page = self
-                .fetch_receipt_changes_since(id, query, period, proof.state.height)
-                .await?;
+        let reads = (holds.keys()).map(|id| self.fetch_system_proof(SystemKey::Hold(*id), target));
+        let proofs: Vec<_> = (stream::iter(Vec::from_iter(reads)).buffered(MAX_CONCURRENT_LOOKUPS))
+            .try_collect()
+            .await?;
+        let mut cursor = holds.values().map(|hold| hold.cursor).min();
+        let last_height = proofs.iter().map(|proof| proof.state.height).max();
+        let mut pledgees = BTreeMap::new();
+        while let Some(last_height) = last_height.filter(|_| pledgees.len() < holds.len()) {
+            let limit = Some(PAGE_LENGTH);
+            let page = fetch_page(PageQuery { cursor, limit }, last_height).await?;
             for change in &page.changes {
-                if change.cause == Some(ChangeCause::RestoredPledge) {
-                    return Ok(change.pledgee);
-                } else if change.order.is_none() {
-                    return Ok(None);
+                let is_after_hold = |id: &ReceiptId| {
+                    (holds.get(id)).is_some_and(|hold| hold.cursor < change.cursor)
+                };
+                let is_restored = change.cause == Some(ChangeCause::RestoredPledge);
+                // A change without an order shows that the hold has ended without that pledge.
+                if let Some(id) = change.receipt.filter(is_after_hold)
+                    && (is_restored || change.order.is_none())
+                {
+                    (pledgees.entry(id)).or_insert(change.pledgee.filter(|_| is_restored));
                 }
             }
             if !page.has_more {
-                let record = proof.find_record(key).and_then(SystemRecord::as_hold);
-                return Ok(record.and_then(|record| record.pledgee));
+                break;
             }
             cursor = Some(page.next_cursor);
         }
+        for (&id, proof) in holds.keys().zip(&proofs) {
+            let record = (proof.find_record(SystemKey::Hold(id))).and_then(SystemRecord::as_hold);
+            (pledgees.entry(id)).or_insert(record.and_then(|record| record.pledgee));
+        }
+        Ok(pledgees)
     }
 }

@@ -11,7 +11,7 @@ A model that wrote none of their code read it, followed both guides, and played 
 
 **A lift names a version.** Only the registrar changes a held receipt, so the holder cannot evade that version as it could one in a hold. The time of the hold in its record would also work, but drafts start early to allow for slow clocks, so a quick lift would fail. A withheld `hold` or `cancel-rekey` can still cancel a later notice; that moves nothing, and the notice can be repeated.
 
-**The pledgee is read after the hold.** Naming it in the derived request would change the feed of every verifier. The blocks after a hold exist for as long as the cursor is valid. With operators that have no history index, a hold is still reported rather than skipped.
+**The pledgee is read after the hold.** Naming it in the derived request would change the feed of every verifier. The blocks after a hold exist for as long as the cursor is valid. Operators without a history index [have no history of a receipt](../clients/foreign-hold-without-index.md), so the client reads the feed.
 
 ## Attempts that failed
 
