@@ -72,4 +72,4 @@ pub use request_status::RequestLookup;
 pub use signer::RequestSigner;
 pub use submission::SubmitResult;
 pub use throughput_window::{ThroughputWindow, WindowPermit};
-pub use transport::add_https_proxy;
+pub use transport::{add_https_proxy, normalize_url};

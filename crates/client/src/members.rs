@@ -13,7 +13,7 @@ use vidalia_verify::{GroupKey, verify_committee_proof};
 
 use crate::{
     failover::driver::{Driver, Verdict},
-    transport::{Statement, Transport, parse_json},
+    transport::{Statement, Transport, normalize_url, parse_json},
 };
 
 /// The members under a verified checkpoint.
@@ -68,7 +68,7 @@ impl ProvedCommittee {
         if listed.transport.get_operator_count() >= get_quorum(self.get_member_count()) {
             return None;
         }
-        let urls = (self.members.iter()).map(|member| member.api_url.trim_end_matches('/'));
+        let urls = (self.members.iter()).filter_map(|member| normalize_url(&member.api_url).ok());
         Some(listed.create_sibling(Transport::new(BTreeSet::from_iter(urls), &[]).ok()?))
     }
 }

@@ -304,12 +304,18 @@ pub fn add_https_proxy(builder: ClientBuilder) -> reqwest::Result<ClientBuilder>
     })
 }
 
-/// Returns `url` without a trailing slash, if it is valid and not one of `other_urls`.
+/// Returns the one spelling of the HTTP or HTTPS `url`: its scheme and host in lower case, without a
+/// default port and trailing slashes.
+pub fn normalize_url(url: &str) -> Result<String, ConfigurationError> {
+    (Url::parse(url).ok())
+        .filter(|parsed| matches!(parsed.scheme(), "http" | "https"))
+        .map(|parsed| parsed.as_str().trim_end_matches('/').to_owned())
+        .ok_or_else(|| ConfigurationError::InvalidUrl(url.to_owned()))
+}
+
+/// Returns the normalized `url`. A repeated one is an error, because its answers would count twice.
 fn check_url(url: &str, other_urls: &[String]) -> Result<String, ConfigurationError> {
-    let url = url.trim_end_matches('/').to_owned();
-    if !Url::parse(&url).is_ok_and(|parsed| matches!(parsed.scheme(), "http" | "https")) {
-        return Err(ConfigurationError::InvalidUrl(url));
-    }
+    let url = normalize_url(url)?;
     if other_urls.contains(&url) {
         return Err(ConfigurationError::DuplicateUrl(url));
     }

@@ -9,7 +9,7 @@ A model that wrote none of it read the changes since 158b9469, in which the know
 | Peers replaced during an absence; a slow network in another order of leaders; returning members; a slow signer; a snapshot larger than the blocks; omission of a lane; a handover to later members; a committee proof on a slow link; slow pages; lookups of expired requests; lookups of old blocks | Fixed. Each test has its former steps and limits, and is no longer expected to fail. |
 | A fast clock | Fixed for live proofs. `Latest` still names the offset, which is the right answer. |
 | A lost `committee.public` | Fixed from version 4. An earlier removal is in no state, so it is an assumption. |
-| One `api_url` twice | Fixed, except for two spellings of one host in concurrent proposals. |
+| One `api_url` twice | Fixed, [also for two spellings](../clients/two-spellings-of-one-url.md). |
 | One holder's splits | The test moved from version 2 to 4, as a new execution rule requires. The attack now takes a sixteenth of the free quota, and equals honest use. |
 | A slow sole holder of history | The threshold moved from 1 to 4 s, and the test's holder takes 3 s. The move of the rest is justified: silence equals a crash. |
 | Less than a quorum refuses a read; a release with `f + 1` reachable members | Moved, justified: over `f` are down. Their tests now assert the opposite. |

@@ -327,6 +327,12 @@ test("refuse a registry that lists one operator under two URLs", () => {
   assert.throws(() => new Client({ group_public_key: VECTORS.group_key, operators }), /distinct/);
 });
 
+test("refuse a registry with two spellings of one URL", () => {
+  const urls = ["http://operator.invalid", "http://Operator.invalid:80/"];
+  const operators = urls.map((api_url) => ({ api_url }));
+  assert.throws(() => new Client({ group_public_key: VECTORS.group_key, operators }), /distinct/);
+});
+
 test("refuse a registry of another format version", () => {
   const registry = {
     group_public_key: VECTORS.group_key,

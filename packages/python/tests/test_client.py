@@ -321,6 +321,12 @@ def test_refuse_registry_that_lists_one_operator_under_two_urls() -> None:
         Client({**build_registry([]), "operators": operators})
 
 
+@pytest.mark.parametrize("url", ["HTTP://operator.invalid:80", "http://Operator.invalid:80/"])
+def test_refuse_registry_with_two_spellings_of_one_url(url: str) -> None:
+    with pytest.raises(VerifyError, match="distinct"):
+        Client(build_registry(["http://operator.invalid", url]))
+
+
 def test_refuse_registry_of_another_format_version() -> None:
     with pytest.raises(VerifyError, match="format_version"):
         Client({**build_registry(["http://127.0.0.1:1"]), "format_version": 2})

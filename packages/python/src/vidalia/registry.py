@@ -27,7 +27,8 @@ def _parse_api_url(operator: object) -> str:
         url = httpx.URL()
     if url.scheme not in ("http", "https") or not url.host:
         raise_malformed(f"registry api_url {text!r}", "an http:// or https:// URL")
-    return str(url).rstrip("/")
+    # httpx removes a default port only if the scheme was already in lower case.
+    return str(httpx.URL(str(url))).rstrip("/")
 
 
 def parse_registry(document: JsonInput) -> Registry:

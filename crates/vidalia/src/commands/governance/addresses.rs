@@ -4,6 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use url::{Host, Url};
 use vidalia_cli::failure::UsageError;
+use vidalia_client::normalize_url;
 use vidalia_types::{OperatorId, OperatorIdentity};
 
 /// Checks that other machines can connect to the host and port of `url`.
@@ -49,9 +50,8 @@ pub fn check_public_addresses(peer_address: &str, api_url: &str) -> Result<(), U
 
 /// Returns whether `left` and `right` name one API.
 pub fn is_same_url(left: &str, right: &str) -> bool {
-    let parse_url =
-        |text: &str| Url::parse(text.trim_end_matches('/')).map_err(|_| text.to_owned());
-    parse_url(left) == parse_url(right)
+    let normalize_text = |url: &str| normalize_url(url).unwrap_or_else(|_| url.to_owned());
+    normalize_text(left) == normalize_text(right)
 }
 
 /// Checks that none of `operators` but `id` has `api_url`. Clients refuse a repeated URL, because
