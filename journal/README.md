@@ -191,6 +191,7 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [Hedges that faulty operators drop](bugs/clients/dropped-hedges.md)
 - [A clock that is fast by more than the timeout fails live proofs](bugs/clients/fast-clock-fails-live-proof.md)
 - [With a fast clock, the packages failed a write after a stale read](bugs/clients/fast-clock-write-fails-after-conflict.md)
+- [The gateway reported every hold to a lender if operators had no history index](bugs/clients/foreign-hold-without-index.md)
 - [A registry file from a faulty operator gives false answers](bugs/clients/forged-operator-list.md)
 - [Writes expired after an outage, because their hedges came late](bugs/clients/hedges-after-an-outage.md)
 - [Hedges made the packages fail a portfolio on a slow link](bugs/clients/hedges-fail-portfolio-download.md)
@@ -252,6 +253,7 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [Overlapping calls for one tracker repeated changes](bugs/clients/tracker-repeats-changes.md)
 - [A tracker read a page again for each pledge](bugs/clients/tracker-rereads-page-for-each-pledge.md)
 - [A JavaScript tracker restored from JSON skipped changes](bugs/clients/tracker-restored-skips-changes.md)
+- [Two spellings of one URL counted as two operators](bugs/clients/two-spellings-of-one-url.md)
 - [The command line and the packages gave different verdicts](bugs/clients/verifier-order-of-checks.md)
 - [A wider download window failed a portfolio on a slow link](bugs/clients/wider-window-expires-portfolio.md)
 
@@ -294,6 +296,7 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [A failed `--output` hid a commit](bugs/commands/status-2-after-commit.md)
 - [`status` reported another operator](bugs/commands/status-of-other-operator.md)
 - [`status` succeeded in the middle of a backfill](bugs/commands/status-succeeds-during-backfill.md)
+- [`1.000kg` was read as 1 kg](bugs/commands/thousands-point-in-argument.md)
 - [The packages did not validate the time of a title](bugs/commands/title-time-not-validated.md)
 - [A secrets volume that mounted late left the service stopped](bugs/commands/unmounted-secrets-stop-the-service.md)
 
@@ -345,6 +348,7 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [A row with a line break above the header was skipped](bugs/csv/multiline-row-above-header.md)
 - [One mistyped quantity rescaled a column](bugs/csv/one-quantity-rescales-column.md)
 - [A thousands separator in a receipt id shifted a row](bugs/csv/receipt-id-shifts-row.md)
+- [A round total of two rows imported as a receipt](bugs/csv/round-total-of-two-rows.md)
 - [Rows above the header were dropped](bugs/csv/rows-above-header.md)
 - [An unquoted thousands separator shifted a row](bugs/csv/shifted-row.md)
 - [A site column overrode `--site`](bugs/csv/site-column-overrides-option.md)

@@ -31,6 +31,7 @@ The signer stays in the terminal's process group, so that it can ask a person an
 
 A totals row whose number was filled down imported as a receipt. Refusing every sum would refuse loads of 25, 25 and 50 t. The rule now asks whether the sum is a likely coincidence, by
 its position, its number of terms and its digits. The thresholds are a judgment, and were not measured on real books. A wrong refusal costs an apostrophe, and a wrong import issues grain that does not exist.
+For that reason [the test of the digits is gone](../bugs/csv/round-total-of-two-rows.md).
 
 ## `LOST` without a loss
 

@@ -4,6 +4,8 @@ use std::str::FromStr;
 
 use vidalia_types::{CommodityId, Mass, QuantityError, TradeUnit};
 
+use crate::number::{has_two_readings, is_grouped_unit};
+
 /// A decimal number and a unit. Its mass may depend on the commodity.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Amount {
@@ -34,10 +36,21 @@ impl FromStr for Amount {
 
     fn from_str(text: &str) -> Result<Self, QuantityError> {
         let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
-        Ok(Self {
-            number: number.trim().to_owned(),
-            unit: unit.parse()?,
-        })
+        let (number, unit) = (number.trim().to_owned(), unit.parse()?);
+        if is_grouped_unit(unit) && number.contains('.') && has_two_readings(&number) {
+            let decimal = match number.ends_with('0') {
+                true => number
+                    .trim_end_matches('0')
+                    .trim_end_matches('.')
+                    .to_owned(),
+                false => format!("{number}0"),
+            };
+            return Err(QuantityError::AmbiguousAmount {
+                thousands: format!("{}{unit}", number.replace('.', "")),
+                decimal: format!("{decimal}{unit}"),
+            });
+        }
+        Ok(Self { number, unit })
     }
 }
 

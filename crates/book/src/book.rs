@@ -17,7 +17,7 @@ use crate::{
         is_digits, normalize_id, normalize_keyword, normalize_name, parse_account, parse_commodity,
         parse_id, parse_unit, unescape_text,
     },
-    total_rows::{find_sum_lines, is_label},
+    total_rows::{find_sum_lines, is_label, is_label_grade},
 };
 
 const COLUMNS: [Column; 9] = [
@@ -136,7 +136,11 @@ fn refuse_unconfirmed_numbers(book: &mut Book) {
         let key = build_ungrouped_key(&row.value.receipt_number);
         key_lines.entry(key).or_default().push(row.line);
     }
-    let find_cause = |line: usize, number: &str| {
+    let find_cause = |line: usize, entry: &Entry| {
+        let number = &entry.receipt_number;
+        if is_label_grade(&entry.grade) {
+            return Some("the grade names a total, so the row may be a row of totals".to_owned());
+        }
         if is_label(number) {
             let cause = "this has no digit or names a total, so the row may be a row of totals";
             return Some(cause.to_owned());
@@ -151,7 +155,7 @@ fn refuse_unconfirmed_numbers(book: &mut Book) {
     };
     book.rows.retain(|row| {
         let number = &row.value.receipt_number;
-        let Some(cause) = find_cause(row.line, number).filter(|_| !row.value.is_number_confirmed)
+        let Some(cause) = find_cause(row.line, &row.value).filter(|_| !row.value.is_number_confirmed)
         else {
             return true;
         };

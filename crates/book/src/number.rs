@@ -66,10 +66,9 @@ impl NumberParser {
             ([Some(point), None], None) => check_column(point, self.comma_line),
             ([None, Some(comma)], None) => check_column(comma, self.point_line),
             ([Some(point), Some(comma)], None) => {
-                // In kilograms or pounds, an ordinary load has one thousands separator.
                 let is_default = self.allows_default_point
                     && text.contains('.')
-                    && !matches!(unit, Some(TradeUnit::Kilogram | TradeUnit::Pound));
+                    && !unit.is_some_and(is_grouped_unit);
                 if point == comma || is_default {
                     return Ok(point);
                 }
@@ -78,6 +77,11 @@ impl NumberParser {
             }
         }
     }
+}
+
+/// Returns whether an ordinary load in `unit` has one thousands separator.
+pub(crate) fn is_grouped_unit(unit: TradeUnit) -> bool {
+    matches!(unit, TradeUnit::Kilogram | TradeUnit::Pound)
 }
 
 /// Returns the values of `text` with a decimal point and with a decimal comma.

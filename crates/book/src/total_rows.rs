@@ -1,7 +1,7 @@
 //! Rows of totals that have a valid value in every column.
 //!
-//! A sum alone identifies none, because loads of 25, 25 and 50 t are valid. The receipt number must
-//! also be unlike the others, or the sum must be unlikely to be a coincidence.
+//! A sum alone identifies none, because a long book has many loads of 25, 25 and 50 t. The row must
+//! also have the position of a total, or a receipt number that is unlike the others.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,8 +9,7 @@ use vidalia_types::{CommodityId, Mass};
 
 use crate::{Entry, Row, text::normalize_keyword};
 
-/// A sum of two rows with this many significant digits is unlikely to be a coincidence.
-const MIN_SIGNIFICANT_DIGITS: usize = 4;
+const TOTAL_WORDS: [&str; 4] = ["total", "totals", "subtotal", "sum"];
 
 /// A number of rows, and the sum of their quantities.
 #[derive(Clone, Copy, Default)]
@@ -29,23 +28,20 @@ impl Sum {
         self.row_count > 1 && self.mass == mass
     }
 
-    /// Returns whether the quantity of `entry` is this sum, and is unlikely to be so by chance: that
-    /// of three or more rows, exact or rounded to a whole unit, or a precise one of two.
-    fn is_unlikely_total(self, entry: &Entry) -> bool {
+    /// Like `is_total`, for the quantity of `entry`. A sum of three or more rows may be rounded to a
+    /// whole unit.
+    fn is_rounded_total(self, entry: &Entry) -> bool {
         let (amount, unit) = entry.mass.format_amount(&[entry.unit], entry.commodity);
         let mass = compute_nominal_mass(entry);
-        let digit_count = amount.replace('.', "").trim_matches('0').len();
         let is_rounded_sum = |half_unit: Mass| {
             let add_half = |mass: Mass| [mass, half_unit].into_iter().sum::<Mass>();
             mass <= add_half(self.mass) && self.mass <= add_half(mass)
         };
-        match self.row_count {
-            0 | 1 => false,
-            2 => self.mass == mass && digit_count >= MIN_SIGNIFICANT_DIGITS,
-            // Rounding to 1 or 2 digits would match too many rows.
-            _ if amount.contains('.') || amount.len() < 3 => self.mass == mass,
-            _ => Mass::parse("0.5", unit, CommodityId::default()).is_ok_and(is_rounded_sum),
+        // Rounding to 1 or 2 digits would match too many rows.
+        if self.row_count < 3 || amount.contains('.') || amount.len() < 3 {
+            return self.is_total(mass);
         }
+        Mass::parse("0.5", unit, CommodityId::default()).is_ok_and(is_rounded_sum)
     }
 
     /// Like `is_total`, for a sum that includes the row with `mass`.
@@ -58,8 +54,17 @@ impl Sum {
 pub(crate) fn is_label(receipt_number: &str) -> bool {
     let text = normalize_keyword(receipt_number);
     let mut words = text.split([' ', ':']);
-    !text.contains(char::is_numeric)
-        || words.any(|word| matches!(word, "total" | "totals" | "subtotal" | "sum"))
+    !text.contains(char::is_numeric) || words.any(|word| TOTAL_WORDS.contains(&word))
+}
+
+/// Returns whether `grade` is only a label such as `Grand total:`, unlike `Total damage 3%`.
+pub(crate) fn is_label_grade(grade: &str) -> bool {
+    let text = normalize_keyword(grade);
+    TOTAL_WORDS.contains(
+        &text
+            .trim_start_matches("grand ")
+            .trim_end_matches([' ', ':']),
+    )
 }
 
 /// Returns the text before the first digit of the number of `entry`. All counts with a noun, such as
@@ -99,7 +104,7 @@ pub(crate) fn find_sum_lines(rows: &[Row<Entry>]) -> BTreeSet<usize> {
 }
 
 /// Returns the lines of the first and the last row, of the file and of each commodity, if it is the
-/// unlikely total of the others. Its number may be like theirs, as after filling a column down.
+/// total of the others. Its number may be like theirs, as after filling a column down.
 fn find_outer_sum_lines(rows: &[Row<Entry>]) -> Vec<usize> {
     let mut groups = BTreeMap::<Option<CommodityId>, Vec<&Row<Entry>>>::new();
     for row in rows {
@@ -114,19 +119,19 @@ fn find_outer_sum_lines(rows: &[Row<Entry>]) -> Vec<usize> {
             .iter()
             .map(|other| compute_nominal_mass(&other.value));
         let (row_count, mass) = (others.len(), masses.sum());
-        Sum { row_count, mass }.is_unlikely_total(&row.value)
+        Sum { row_count, mass }.is_rounded_total(&row.value)
     });
     totals.map(|(row, _)| row.line).collect()
 }
 
-/// Returns the lines of two or more rows with any number, each the unlikely total of the rows since
+/// Returns the lines of two or more rows with any number, each the total of the rows since
 /// the previous one, and of a grand total that follows them.
 fn find_section_sum_lines(rows: &[Row<Entry>]) -> Vec<usize> {
     let (mut lines, mut section_sum, mut subtotal_sum) =
         (Vec::new(), Sum::default(), Sum::default());
     for row in rows {
         let mass = compute_nominal_mass(&row.value);
-        if section_sum.is_unlikely_total(&row.value) {
+        if section_sum.is_rounded_total(&row.value) {
             lines.push(row.line);
             subtotal_sum.add_mass(mass);
             section_sum = Sum::default();

@@ -370,9 +370,9 @@ fn refuse_localized_error_value_or_total_label() {
 }
 
 #[test]
-fn refuse_coincidental_sum_only_if_its_number_has_a_prefix_of_totals() {
+fn refuse_sum_whose_number_has_a_prefix_of_totals() {
     for (rows, expected_lines) in [
-        ("A1 corn 25|A2 corn 25|A3 corn 50", &[][..]),
+        ("A1 corn 25|A2 corn 25|A3 corn 50|A4 corn 26", &[][..]),
         ("A1 corn 25|A2 corn 25|B1 corn 50|B2 corn 50", &[]),
         ("A1 corn 25|B1 corn 25", &[]),
         ("A1 corn 25|A2 corn 25|B1 corn 51", &[]),
@@ -384,11 +384,10 @@ fn refuse_coincidental_sum_only_if_its_number_has_a_prefix_of_totals() {
             "1 corn 1|2 corn 2|2_loads corn 3|3 corn 4|4 corn 5|5 corn 6|3_loads corn 15",
             &[4, 8],
         ),
-        ("1001 corn 25|1002 corn 26|1003 corn 51", &[]),
         ("1001 corn 25|1002 corn 26|'2_receipts corn 51", &[]),
-        ("1001 corn 25|1002 corn 26|1002A corn 51", &[]),
+        ("1001 corn 25|1002 corn 26|1002A corn 51|1003 corn 9", &[]),
         (
-            "1001_East corn 25|1002_West corn 26|1003_North corn 51",
+            "1001_East corn 25|1002_West corn 26|1003_North corn 51|1004_South corn 9",
             &[],
         ),
         ("2 corn 51|A1 corn 25|A2 corn 26", &[2]),
@@ -400,7 +399,7 @@ fn refuse_coincidental_sum_only_if_its_number_has_a_prefix_of_totals() {
         ),
         (
             "A1 corn 1|A2 corn 2|Summe1 corn 3|A3 corn 4|A4 corn 5|Summe2 corn 9|Summe3 corn 12",
-            &[4, 7],
+            &[4, 7, 8],
         ),
         (
             "Silo1 corn 3|A1 corn 1|A2 corn 2|Silo2 corn 9|A3 corn 4|A4 corn 5",
@@ -428,7 +427,7 @@ fn list_total_lines(rows: &str) -> Vec<usize> {
 }
 
 #[test]
-fn refuse_unlikely_sum_whose_number_is_like_the_others() {
+fn refuse_outer_sum_whose_number_is_like_the_others() {
     for (rows, expected_lines) in [
         ("A1 corn 25|A2 corn 26|A3 corn 27|A4 corn 78", &[5][..]),
         ("A0 corn 78|A1 corn 25|A2 corn 26|A3 corn 27", &[2]),
@@ -436,7 +435,16 @@ fn refuse_unlikely_sum_whose_number_is_like_the_others() {
         ("A1 corn 25|A2 corn 26|A3 corn 78|A4 corn 27", &[]),
         ("A1 corn 25.2|A2 corn 26|A3 corn 27|A4 corn 78", &[]),
         ("1 corn 980.5|2 wheat 1012|3 corn 1992.5", &[4]),
-        ("1 corn 1000|2 corn 1500|3 corn 2500", &[]),
+        ("1 corn 1000|2 corn 1500|3 corn 2500", &[4]),
+        ("A1 corn 25|A2 corn 25|A3 corn 50", &[4]),
+        ("A0 corn 50|A1 corn 25|A2 corn 25", &[2]),
+        ("A1 corn 25|A2 corn 25|'A3 corn 50", &[]),
+        ("1001 corn 25|1002 corn 26|1003 corn 51", &[4]),
+        ("1 corn 25|2 corn 25|3 corn 50|4 rye 30", &[4]),
+        (
+            "1 corn 25|2 corn 25|3 corn 50|4 corn 9|5 corn 9|6 corn 18",
+            &[4, 7],
+        ),
         ("1 corn 900.2|2 corn 800.2|3 corn 700.2|4 corn 2401", &[5]),
         ("1 corn 900.2|2 corn 800.2|3 corn 700.2|4 corn 2400", &[]),
         (
@@ -468,5 +476,52 @@ fn refuse_numbers_of_one_file_that_differ_only_in_thousands_separators() {
             numbers.map(|number| (number.to_owned(), "5")).into_iter(),
         );
         assert_eq!(list_error_lines(&text), expected_lines, "{numbers:?}");
+    }
+}
+
+#[test]
+fn refuse_row_whose_grade_is_the_label_of_a_total() {
+    for (number, grade, is_refused) in [
+        ("A2", "Total", true),
+        ("A2", "Grand total:", true),
+        ("A2", "SUBTOTAL", true),
+        ("'A2", "Total", false),
+        ("A2", "Total damage 3%", false),
+        ("A2", "Feed", false),
+    ] {
+        let rows = format!("A1,7,corn,2,25,t,2026-10-14\n{number},7,corn,{grade},25,t,2026-10-14");
+        let expected_lines = Vec::from_iter(is_refused.then_some(3));
+        assert_eq!(
+            list_error_lines(&format!("{HEADER}\n{rows}")),
+            expected_lines,
+            "{grade}"
+        );
+    }
+}
+
+#[test]
+fn refuse_argument_in_kilograms_or_pounds_with_two_readings() {
+    for (text, thousands, decimal) in [
+        ("1.000kg", "1000kg", "1kg"),
+        ("25.400 KG", "25400kg", "25.4kg"),
+        ("37.421kg", "37421kg", "37.4210kg"),
+        ("100.000lb", "100000lb", "100lb"),
+    ] {
+        let message = text.parse::<Amount>().unwrap_err().to_string();
+        let advice = format!("write {thousands} for thousands, or {decimal} for decimals");
+        assert!(message.ends_with(&advice), "{message}");
+        let parse_mass = |text: &str| text.parse::<Amount>().unwrap().to_mass(Default::default());
+        let scaled_mass = (0..1_000).map(|_| parse_mass(decimal).unwrap()).sum();
+        assert_eq!(parse_mass(thousands), Ok(scaled_mass));
+    }
+    for text in [
+        "0.125kg",
+        "1000.125kg",
+        "1.00kg",
+        "025.401kg",
+        "27.125t",
+        "980.125bu",
+    ] {
+        assert!(text.parse::<Amount>().is_ok(), "{text}");
     }
 }

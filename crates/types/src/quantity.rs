@@ -37,6 +37,10 @@ pub enum QuantityError {
     #[error("expected a decimal number of at most {MAX_AMOUNT_DIGITS} digits, such as 25401.2")]
     MalformedAmount,
     #[error(
+        "the point has two readings; write {thousands} for thousands, or {decimal} for decimals"
+    )]
+    AmbiguousAmount { thousands: String, decimal: String },
+    #[error(
         "too many decimal places; expected a whole number of grams or of hundredths of a pound"
     )]
     Inexact,
