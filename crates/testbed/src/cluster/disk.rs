@@ -12,7 +12,7 @@ use std::{
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use vidalia_node::config::Config;
 
-/// The directories of one operator. Each holds only files.
+/// The directories of one operator.
 #[derive(Clone)]
 pub struct Disk {
     data_directories: Vec<PathBuf>,
@@ -40,41 +40,62 @@ fn get_copy_directory(directory: &Path, snapshot_at_ms: u64) -> PathBuf {
     directory.with_added_extension(format!("at-{snapshot_at_ms}"))
 }
 
-/// Replaces the files of `target` with those of `source`.
-fn copy_files(source: &Path, target: &Path) -> io::Result<()> {
-    fs::create_dir_all(target)?;
-    fs::set_permissions(target, source.metadata()?.permissions())?;
-    remove_files(target)?;
-    for path in list_files(source)? {
-        let copy = target.join(path.file_name().expect("a directory entry has a name"));
-        // A file that is already shared is immutable.
-        if path.metadata()?.nlink() > 1 {
-            fs::hard_link(path, copy)?;
-        } else {
-            fs::copy(path, copy)?;
-        }
+/// Returns whether a running operator never changes the file at `path`, or does not read it after a crash.
+fn is_linkable(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    match path.extension().and_then(|extension| extension.to_str()) {
+        Some("sealed" | "complete" | "tmp") => true,
+        Some(_) => false,
+        None => name.starts_with("history-index-") || name.starts_with("receipts-"),
     }
-    Ok(())
 }
 
-/// Copies the tree `source` to the new directory `target`, and links the files that an operator never
-/// changes. It skips a file that a running operator deletes meanwhile.
-pub fn copy_directory(source: &Path, target: &Path) -> io::Result<()> {
+/// Copies the tree `source` to the new directory `target`, and links the files that satisfy `should_link`.
+/// It skips a file that a running operator deletes meanwhile.
+fn copy_tree(source: &Path, target: &Path, should_link: fn(&Path) -> bool) -> io::Result<()> {
     fs::create_dir(target)?;
     fs::set_permissions(target, source.metadata()?.permissions())?;
     for entry in fs::read_dir(source)? {
         let entry = entry?;
         let (path, copy) = (entry.path(), target.join(entry.file_name()));
-        let result = match path.extension().and_then(|extension| extension.to_str()) {
-            _ if path.is_dir() => copy_directory(&path, &copy),
-            Some("sealed" | "complete") => fs::hard_link(&path, copy),
-            _ => fs::copy(&path, copy).map(drop),
+        let result = if path.is_dir() {
+            copy_tree(&path, &copy, should_link)
+        } else if should_link(&path) {
+            fs::hard_link(&path, copy)
+        } else {
+            fs::copy(&path, copy).map(drop)
         };
         if path.exists() {
             result?;
         }
     }
     Ok(())
+}
+
+/// Copies the tree `source`, whose operator may be running, to the new directory `target`.
+pub fn copy_directory(source: &Path, target: &Path) -> io::Result<()> {
+    copy_tree(source, target, is_linkable)
+}
+
+fn remove_tree(directory: &Path) -> io::Result<()> {
+    match directory.try_exists()? {
+        true => fs::remove_dir_all(directory),
+        false => Ok(()),
+    }
+}
+
+/// Replaces `target` with a copy of `source` once that copy is complete, so that an interruption
+/// leaves no partial `target`.
+fn replace_tree(source: &Path, target: &Path, should_link: fn(&Path) -> bool) -> io::Result<()> {
+    let [next, previous] = ["next", "previous"].map(|suffix| target.with_added_extension(suffix));
+    remove_tree(&next)?;
+    remove_tree(&previous)?;
+    copy_tree(source, &next, should_link)?;
+    if target.try_exists()? {
+        fs::rename(target, &previous)?;
+    }
+    fs::rename(next, target)?;
+    remove_tree(&previous)
 }
 
 impl Disk {
@@ -90,10 +111,12 @@ impl Disk {
         }
     }
 
+    /// Iterates over the directories that are inside no other one.
     fn iterate_directories(&self) -> impl Iterator<Item = &PathBuf> {
-        self.data_directories
-            .iter()
-            .chain([&self.secrets_directory])
+        let directories = (self.data_directories.iter()).chain([&self.secrets_directory]);
+        directories.clone().filter(move |directory| {
+            !(directories.clone()).any(|other| other != *directory && directory.starts_with(other))
+        })
     }
 
     /// Deletes the data, and keeps the secrets.
@@ -106,13 +129,16 @@ impl Disk {
     /// Copies the data and the secrets for `restore_copy`.
     pub fn save_copy(&self, snapshot_at_ms: u64) -> io::Result<()> {
         self.iterate_directories().try_for_each(|directory| {
-            copy_files(directory, &get_copy_directory(directory, snapshot_at_ms))
+            let copy = get_copy_directory(directory, snapshot_at_ms);
+            replace_tree(directory, &copy, is_linkable)
         })
     }
 
+    /// Links every file, because an operator unshares one when it opens it for writing.
     pub fn restore_copy(&self, snapshot_at_ms: u64) -> io::Result<()> {
         self.iterate_directories().try_for_each(|directory| {
-            copy_files(&get_copy_directory(directory, snapshot_at_ms), directory)
+            let copy = get_copy_directory(directory, snapshot_at_ms);
+            replace_tree(&copy, directory, |_| true)
         })
     }
 
@@ -203,5 +229,30 @@ mod tests {
         disk.wipe_data().unwrap();
         assert!(list_files(&root.path().join("data")).unwrap().is_empty());
         assert_eq!(count_set_bits(root.path().join("secrets/share")), 0);
+    }
+
+    #[test]
+    fn link_immutable_files_and_restore_subdirectories() {
+        let root = tempfile::tempdir().unwrap();
+        let (disk, data) = (create_disk(root.path()), root.path().join("data"));
+        let get_inode = |path: PathBuf| path.metadata().unwrap().ino();
+        let names = ["terms-0.sealed", "history-index-1", "retired/receipts-0"];
+        fs::create_dir(data.join("retired")).unwrap();
+        for name in names {
+            fs::write(data.join(name), [1]).unwrap();
+        }
+        let inodes = names.map(|name| get_inode(data.join(name)));
+        disk.save_copy(5).unwrap();
+        fs::write(data.join("retired/receipts-1"), [1]).unwrap();
+        disk.restore_copy(5).unwrap();
+        assert_eq!(names.map(|name| get_inode(data.join(name))), inodes);
+        assert!(!data.join("retired/receipts-1").exists());
+    }
+
+    #[test]
+    fn keep_data_if_a_restore_fails() {
+        let root = tempfile::tempdir().unwrap();
+        assert!(create_disk(root.path()).restore_copy(5).is_err());
+        assert_eq!(list_files(&root.path().join("data")).unwrap().len(), 2);
     }
 }
