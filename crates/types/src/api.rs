@@ -71,7 +71,7 @@ pub enum ErrorCode {
     NotSigned = 5,
     /// The operator no longer keeps the state of the period, or the history at a cursor.
     PeriodExpired = 6,
-    /// The operator's lane is full.
+    /// The operator's lane is full or closed.
     Overloaded = 7,
     /// The client address exceeded its rate limit.
     RateLimited = 8,

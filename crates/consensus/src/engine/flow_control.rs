@@ -16,6 +16,21 @@ use vidalia_types::{Height, Now, OperatorId};
 use super::Consensus;
 use crate::lanes::OwnLane;
 
+/// Why another operator would commit a request sooner than the own lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LaneClosure {
+    #[error("the operator does not vote")]
+    NotVoting,
+    #[error("the operator is behind the others")]
+    Lagging,
+    #[error("the operator's link is congested")]
+    Congested,
+    #[error("its earlier batches have not committed")]
+    Stalled,
+    #[error("it has two batches with one sequence number")]
+    Forked,
+}
+
 impl Consensus {
     /// Returns whether this operator is behind the others, so that its clients should use those.
     pub fn is_lagging(&self) -> bool {
@@ -25,15 +40,19 @@ impl Consensus {
     /// Returns the bytes of requests that the own lane can admit now.
     pub fn compute_admission_budget(&self, now: Now) -> usize {
         let now_ms = now.monotonic_ms;
-        let own = (self.context.own_member).filter(|own| !self.is_lane_closed(now_ms, *own));
+        let own = (self.context.own_member).filter(|_| self.find_lane_closure(now).is_none());
         own.map_or(0, |own| {
             let queues = (&self.lanes, &self.scheduler);
             (self.own_lane).compute_budget(&self.context, now_ms, queues, own)
         })
     }
 
-    /// Returns whether another operator would commit a request sooner than the lane `own`.
-    fn is_lane_closed(&self, now_ms: u64, own: usize) -> bool {
+    /// Returns why the own lane admits nothing, however much room it has.
+    pub fn find_lane_closure(&self, now: Now) -> Option<LaneClosure> {
+        let Some(own) = self.context.own_member.filter(|_| self.is_voting()) else {
+            return Some(LaneClosure::NotVoting);
+        };
+        let now_ms = now.monotonic_ms;
         let (lane, timing) = (&self.lanes.lanes[own], &self.context.timing);
         let is_stalled =
             (lane.get_head()).is_some_and(|head| now_ms > head.held_ms + timing.max_waiting_ms);
@@ -42,11 +61,13 @@ impl Consensus {
         // A lasting queue may be the whole network's, and shows in the age of the own batches otherwise.
         let is_congested = (self.shedding.congestion_start_ms)
             .is_some_and(|ms| now_ms < ms + timing.max_waiting_ms);
-        !self.is_voting()
-            || self.shedding.is_lagging
-            || is_congested
-            || (is_stalled && !is_draining)
-            || lane.is_forked(now_ms)
+        let conditions = [
+            (lane.is_forked(now_ms), LaneClosure::Forked),
+            (self.shedding.is_lagging, LaneClosure::Lagging),
+            (is_congested, LaneClosure::Congested),
+            (is_stalled && !is_draining, LaneClosure::Stalled),
+        ];
+        (conditions.into_iter()).find_map(|(is_met, closure)| is_met.then_some(closure))
     }
 
     /// Returns the part of `compute_admission_budget` that waits unbatched.

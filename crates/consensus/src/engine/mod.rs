@@ -20,6 +20,7 @@ use vidalia_types::{
     ParsedBatch, Period, Round, SafetyState, View, split_payload,
 };
 
+pub use self::flow_control::LaneClosure;
 use crate::{
     Action, Body, LocalOperator, MAX_UNEXECUTED_BLOCKS, Progress, VotedBlock,
     chain::Chain,

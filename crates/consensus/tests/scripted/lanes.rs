@@ -172,6 +172,8 @@ fn refuse_requests_while_own_batch_does_not_commit() {
     assert!(harness.consensus.compute_admission_budget(harness.now) > 0);
     harness.extend_chain(Some(block), 2, 100);
     assert_eq!(harness.consensus.compute_admission_budget(harness.now), 0);
+    let closure = harness.consensus.find_lane_closure(harness.now);
+    assert_eq!(closure, Some(vidalia_consensus::LaneClosure::Stalled));
 }
 
 #[test]

@@ -13,6 +13,7 @@ use std::sync::{
 
 use borsh::BorshDeserialize;
 use parking_lot::Mutex;
+use vidalia_consensus::LaneClosure;
 use vidalia_crypto::{SignatureBatch, SigningKey, sign_request, verify_signature};
 use vidalia_governance::Governance;
 use vidalia_ledger::{KeyRole, LedgerReader};
@@ -62,6 +63,7 @@ pub(crate) struct Admission {
     /// See `LaneCapacity`.
     backlog_bytes: AtomicUsize,
     lane_bytes_per_second: AtomicU64,
+    closure: Mutex<Option<LaneClosure>>,
     quotas: Mutex<Quotas>,
 }
 
@@ -152,6 +154,7 @@ impl Admission {
             reserved_bytes: 0.into(),
             backlog_bytes: 0.into(),
             lane_bytes_per_second: 0.into(),
+            closure: Mutex::default(),
             quotas: Mutex::default(),
         }
     }
@@ -167,6 +170,11 @@ impl Admission {
         self.budget_bytes.store(budget_bytes, Relaxed);
         self.backlog_bytes.store(backlog_bytes, Relaxed);
         self.lane_bytes_per_second.store(bytes_per_second, Relaxed);
+    }
+
+    /// Sets the reason for a `budget_bytes` of 0, if it is not the backlog.
+    pub fn set_lane_closure(&self, closure: Option<LaneClosure>) {
+        *self.closure.lock() = closure;
     }
 
     /// Returns the id, the key and the encoding of the request that orders `root` in a block after one
@@ -347,6 +355,9 @@ impl Admission {
                 expires_at_ms,
                 now_ms: now.unix_ms,
             });
+        }
+        if *free_bytes == 0 {
+            return Err((*self.closure.lock()).map_or(Refusal::Overloaded, Refusal::LaneClosed));
         }
         let sender = match state.identify_sender(signer, &request.get_public_key()) {
             Sender::Account(id, KeyRole::Signing) if is_revocation(&operations) => {

@@ -1,5 +1,6 @@
 //! The reasons for which a request is not admitted.
 
+use vidalia_consensus::LaneClosure;
 use vidalia_types::{
     DecodeError, RequestId, RequestLengthError,
     api::ErrorCode,
@@ -33,6 +34,8 @@ pub enum Refusal {
     },
     #[error("the operator's lane is full")]
     Overloaded,
+    #[error("the operator's lane is closed: {0}")]
+    LaneClosed(LaneClosure),
     #[error(
         "the key is not a current key of the signer, and such requests exceed their rate limit"
     )]
@@ -68,6 +71,7 @@ impl Refusal {
             Self::InvalidSignature => ErrorCode::InvalidSignature,
             Self::InvalidExpiry { .. } | Self::Expired { .. } => ErrorCode::InvalidExpiry,
             Self::Overloaded
+            | Self::LaneClosed(_)
             | Self::UnknownKeyRate
             | Self::SignerRate
             | Self::AccountVolume { .. }

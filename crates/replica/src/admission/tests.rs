@@ -117,6 +117,21 @@ fn reserve_lane_bytes_only_for_valid_signatures() {
 }
 
 #[test]
+fn name_the_reason_for_which_a_lane_has_no_room() {
+    let (admission, request) = (create_admission(0), build_request(0));
+    let messages = [None, Some(LaneClosure::Lagging)].map(|closure| {
+        admission.set_lane_closure(closure);
+        let (results, _) = admission.admit_requests(Now::default(), &[&request], &TestState(|| ()));
+        results[0].as_ref().unwrap_err().to_string()
+    });
+    let expected = [
+        "the operator's lane is full",
+        "the operator's lane is closed: the operator is behind the others",
+    ];
+    assert_eq!(messages, expected);
+}
+
+#[test]
 fn limit_all_unknown_keys_to_one_small_rate() {
     let admission = create_admission(2 * LANE_CAPACITY);
     let burst_count = (UNKNOWN_KEY_BURST_BYTES as usize).div_ceil(get_entry_bytes());

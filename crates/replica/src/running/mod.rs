@@ -386,6 +386,7 @@ impl Running {
         (host.frontend)
             .publish_lag((self.consensus.as_ref()).is_some_and(|consensus| consensus.is_lagging()));
         let consensus = self.consensus.as_ref()?;
+        (host.frontend.admission).set_lane_closure(consensus.find_lane_closure(now));
         host.frontend.admission.set_lane_limits(
             consensus.compute_admission_budget(now),
             consensus.get_backlog_limit(),
