@@ -61,6 +61,8 @@ struct Submission<'a, 'b, F> {
     checked_signatures: HashSet<usize>,
     /// Requests whose expiry an honest operator refused, each with its error. None is reported yet.
     expiry_refusals: Vec<(usize, String)>,
+    /// The start, as a Unix time of the operators and as a time of the driver.
+    start_times_ms: (u64, u64),
 }
 
 impl<F: FnMut(usize, SubmitResult)> Submission<'_, '_, F> {
@@ -211,6 +213,15 @@ impl<F: FnMut(usize, SubmitResult)> Exchange for Submission<'_, '_, F> {
 
     fn is_complete(&self) -> bool {
         self.remaining_count == 0
+    }
+
+    /// A request that was submitted after its expiry only looks for its result, and has no such time.
+    fn get_expiry_ms(&self) -> Option<u64> {
+        let open_requests = (self.requests.iter().zip(&self.is_resolved))
+            .filter_map(|(request, is_resolved)| (!is_resolved).then_some(request));
+        let expiry_ms = open_requests.map(|request| request.expires_at_ms).max()?;
+        let (unix_ms, driver_ms) = self.start_times_ms;
+        Some(driver_ms.saturating_add(expiry_ms.checked_sub(unix_ms)?))
     }
 }
 
@@ -396,6 +407,10 @@ impl Client {
         let _open_page = self.shared.coalescer.open_page(self.first_operator);
         let byte_count: usize = requests.iter().map(|request| request.bytes.len()).sum();
         let deadline = Instant::now() + self.compute_timeout(requests);
+        let start_times_ms = (
+            self.get_clock_offset().correct_time(self.get_device_ms()),
+            self.shared.driver.get_now_ms(),
+        );
         let acquisition = self.shared.upload_window.acquire_permit(byte_count);
         // Without a permit, the exchange has no time left and sends nothing.
         let permit = Mutex::new(timeout_at(deadline, acquisition).await.ok());
@@ -424,6 +439,7 @@ impl Client {
             refusals: HashMap::new(),
             checked_signatures: HashSet::new(),
             expiry_refusals: Vec::new(),
+            start_times_ms,
         };
         let last_error = self
             .run_exchange(

@@ -471,6 +471,29 @@ fn leave_the_free_calls_to_earlier_writes() {
     );
 }
 
+#[test]
+fn leave_the_free_calls_to_writes_that_can_commit_before_their_expiry() {
+    let mut pool = Pool::new(1, 1_000, 1);
+    let mut writes = Vec::from_iter((0..200).map(|_| Attempts::new(build_plan(Traffic::Write, 0))));
+    for (mut write, result) in
+        (writes.drain(..2)).zip([CallResult::Accepted, CallResult::RetryAfter(100)])
+    {
+        assert_eq!(write.poll_calls(&mut pool, 0).0, [0]);
+        write.record_head(&mut pool, 0, 0);
+        write.finish_call(&mut pool, 3_000, 0, result);
+    }
+    // A commit takes 3 s, and the first 100 writes have 2 s left at the second poll.
+    let called = [3_000, 5_000].map(|now_ms| {
+        let has_call = |index: &usize| {
+            let expiry_ms = if *index < 100 { 7_000 } else { 9_000 };
+            let (operators, _) = writes[*index].poll_calls_before(&mut pool, now_ms, expiry_ms);
+            !operators.is_empty()
+        };
+        Vec::from_iter((0..198).filter(has_call))
+    });
+    assert_eq!(called, [vec![], vec![100, 101, 102, 103]]);
+}
+
 /// After an outage, the oldest writes have about 3 s left, and a loaded commit takes one.
 #[test]
 fn hedge_dropped_write_within_2_seconds_after_an_outage() {

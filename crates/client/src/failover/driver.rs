@@ -35,6 +35,10 @@ pub(crate) trait Exchange {
     fn get_deadline(&self) -> Option<Instant> {
         None
     }
+    /// Returns the time, as of [`Driver::get_now_ms`], from which a call can have no effect.
+    fn get_expiry_ms(&self) -> Option<u64> {
+        None
+    }
 }
 
 /// Counters of a client's HTTP calls.
@@ -202,7 +206,10 @@ impl Driver {
         let (mut deadline, mut last_error) = (state.deadline, "no operator answered".to_owned());
         let (mut calls, mut start_times) = (FuturesUnordered::new(), Vec::new());
         while !exchange.is_complete() && Instant::now() < state.extend_deadline(deadline) {
-            let (operators, wake_at_ms) = state.update_policy(Attempts::poll_calls);
+            let expiry_ms = exchange.get_expiry_ms().unwrap_or(u64::MAX);
+            let (operators, wake_at_ms) = state.update_policy(|attempts, pool, now_ms| {
+                attempts.poll_calls_before(pool, now_ms, expiry_ms)
+            });
             let wake_at = self.origin + Duration::from_millis(wake_at_ms);
             self.count_calls(operators.len(), !calls.is_empty());
             for operator in operators {

@@ -119,6 +119,22 @@ impl Attempts {
         }
     }
 
+    /// Like `poll_calls`, for a write that expires at `expiry_ms`. The oldest writes have precedence, so a
+    /// saturated registry would get only those that expire in its lanes, and then `f + 1` calls that confirm
+    /// each expiry. Such a write therefore leaves the queue, and only waits for its open calls.
+    pub fn poll_calls_before(
+        &mut self,
+        pool: &mut Pool,
+        now_ms: u64,
+        expiry_ms: u64,
+    ) -> (Vec<usize>, u64) {
+        if !pool.is_expiring(now_ms, expiry_ms) {
+            return self.poll_calls(pool, now_ms);
+        }
+        pool.write_queue.remove_sequence(self.queue_sequence);
+        (Vec::new(), now_ms + MAX_BACKOFF_MS)
+    }
+
     /// Returns the operators to call now, and the time of the next poll unless a call ends before.
     pub fn poll_calls(&mut self, pool: &mut Pool, now_ms: u64) -> (Vec<usize>, u64) {
         (self.queue_sequence).get_or_insert_with(|| pool.write_queue.allocate_sequence());

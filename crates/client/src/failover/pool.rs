@@ -104,6 +104,11 @@ impl Admission {
         (self.window).map_or(usize::MAX, |window| window.saturating_sub(self.open_count))
     }
 
+    /// Returns whether the operator may have had a backlog at `time_ms`, or has refused a call since.
+    fn has_backlog(&self, time_ms: u64) -> bool {
+        self.window.is_some() && time_ms < self.retry_at_ms + BACKLOG_MS
+    }
+
     pub fn record_refusal(&mut self, retry_at_ms: u64) {
         (self.retry_at_ms, self.window) = (retry_at_ms, Some(self.open_count.max(MIN_WINDOW)));
     }
@@ -164,8 +169,7 @@ impl Operator {
     /// Returns whether a write that began at `since_ms` or later was answered, and none was refused
     /// since `BACKLOG_MS` before that time.
     pub fn has_answered_later_write(&self, since_ms: u64) -> bool {
-        let admission = self.admissions[Traffic::Write as usize];
-        (admission.window.is_none() || admission.retry_at_ms + BACKLOG_MS <= since_ms)
+        !self.admissions[Traffic::Write as usize].has_backlog(since_ms)
             && self.estimates[Traffic::Write as usize][Phase::Answer as usize]
                 .is_some_and(|estimate| estimate.highest_rank >= since_ms)
     }
@@ -285,6 +289,23 @@ impl Pool {
     pub(super) fn has_enough_trusted(&self, now_ms: u64) -> bool {
         let operators = self.operators[..self.operator_count].iter();
         operators.filter(|entry| entry.is_trusted(now_ms)).count() >= self.get_agreement_count()
+    }
+
+    /// Returns whether more operators than can be faulty have recently refused writes. Each further
+    /// call of one write then takes the place of another write.
+    pub(super) fn is_saturated(&self, now_ms: u64) -> bool {
+        let operators = self.operators[..self.operator_count].iter();
+        let has_backlog =
+            |entry: &&Operator| entry.admissions[Traffic::Write as usize].has_backlog(now_ms);
+        operators.filter(has_backlog).count() >= self.get_agreement_count()
+    }
+
+    /// Returns whether a saturated registry would probably not order a write before `expiry_ms`.
+    pub(super) fn is_expiring(&self, now_ms: u64, expiry_ms: u64) -> bool {
+        let find_latency_ms = || self.find_median_ms((Traffic::Write, Phase::Answer));
+        expiry_ms <= now_ms + MAX_SAMPLE_MS
+            && self.is_saturated(now_ms)
+            && expiry_ms <= now_ms + find_latency_ms().unwrap_or(0)
     }
 
     /// Opens the circuit breaker of `operator`. Calls that fail together count once.

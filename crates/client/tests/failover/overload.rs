@@ -1,0 +1,48 @@
+//! Writes that expire while the operators refuse them.
+
+use std::time::Duration;
+
+use vidalia_client::{SignedRequest, SubmitError};
+use vidalia_types::api::ErrorCode;
+
+use crate::{
+    clock::{get_unix_ms, start_stepped_clock},
+    create_request,
+    mock::{Behavior, Cluster},
+};
+
+const LIFETIME_MS: u64 = 1_000;
+
+/// Submits a request that 10 operators refuse until it expires, after which they have `behavior`.
+/// Returns it with the number of those later calls.
+async fn submit_during_overload(behavior: Behavior) -> (Cluster, SignedRequest, u64) {
+    start_stepped_clock();
+    let cluster = Cluster::start(10, 10, Behavior::Refusing(ErrorCode::Overloaded)).await;
+    let mut request = create_request(0);
+    request.expires_at_ms = get_unix_ms() + LIFETIME_MS;
+    let end_overload = async {
+        tokio::time::sleep(Duration::from_millis(LIFETIME_MS)).await;
+        (cluster.operators.iter()).for_each(|operator| *operator.behavior.lock() = behavior);
+        cluster.client.get_statistics().call_count
+    };
+    let (result, earlier_count) =
+        tokio::join!(cluster.client.submit_request(&request), end_overload);
+    assert!(
+        matches!(result, Err(SubmitError::Unknown { .. })),
+        "{result:?}"
+    );
+    let later_count = cluster.client.get_statistics().call_count - earlier_count;
+    (cluster, request, later_count)
+}
+
+#[tokio::test(start_paused = true)]
+async fn ask_no_saturated_operator_to_confirm_an_expiry() {
+    let expired = Behavior::Refusing(ErrorCode::InvalidExpiry);
+    assert_eq!(submit_during_overload(expired).await.2, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn fetch_result_of_expired_request_from_a_saturated_registry() {
+    let (cluster, request, _) = submit_during_overload(Behavior::Honest).await;
+    cluster.client.submit_request(&request).await.unwrap();
+}
