@@ -55,6 +55,7 @@ import {
   type SiteProof,
 } from "./formats.js";
 import { FreshReader, type ProofOptions } from "./freshness.js";
+import { schedulePreparation } from "./group-key.js";
 import type { BatchProof, PortfolioProof, RequestProof } from "./history-formats.js";
 import { type LookupOutage, RequestFinder, type RequestLookup } from "./history.js";
 import { formatJson, getField } from "./json.js";
@@ -156,6 +157,7 @@ export class Client {
     this.#finder = new RequestFinder(this.#pool, this.verifier);
     this.#recordRequest = options.recordRequest;
     this.#registryId = this.registry.registry_id;
+    schedulePreparation();
   }
 
   /** Returns the lag of the device's clock behind an honest operator's, if enough answer in 3 s. */

@@ -6,6 +6,7 @@ import { VerifyError } from "./errors.js";
 
 /** Valid signatures that a `GroupKey` remembers; a pairing check takes tens of milliseconds. */
 const MAX_CACHED_SIGNATURES = 256;
+const PREPARATION_PAUSE_MS = 20;
 
 type G1Point = typeof bls12_381.G1.Point.BASE;
 type Lines = ReturnType<typeof bls12_381.utils.calcPairingPrecomputes>;
@@ -25,12 +26,40 @@ function decodePoint<P extends Point>(group: { fromHex(hex: string): P }, hex: s
   }
 }
 
+let generatorLines: Lines | undefined;
+
+/** Returns the lines of the Miller loop for the generator of G2. */
+function getGeneratorLines(): Lines {
+  return (generatorLines ??= bls12_381.utils.calcPairingPrecomputes(bls12_381.G2.Point.BASE));
+}
+
+/** Each builds tables that the library otherwise builds in the first pairing check of a process. */
+const PREPARATION_STEPS: (() => unknown)[] = [
+  () => bls12_381.fields.Fp6.frobeniusMap(bls12_381.fields.Fp6.ONE, 1),
+  () => bls12_381.fields.Fp12.frobeniusMap(bls12_381.fields.Fp12.ONE, 1),
+  getGeneratorLines,
+  () => bls12_381.shortSignatures.hash(new Uint8Array()),
+];
+
+/**
+ * Builds those tables, once in a process, while a new client waits for its first connections. The
+ * pauses let the handshakes proceed.
+ */
+export function schedulePreparation(): void {
+  const step = PREPARATION_STEPS.shift();
+  if (!step) return;
+  const timer: unknown = setTimeout(() => {
+    step();
+    schedulePreparation();
+  }, PREPARATION_PAUSE_MS);
+  (timer as { unref?: () => void }).unref?.();
+}
+
 /** The fixed public key of a registry. */
 export class GroupKey {
   readonly #point;
-  /** The lines of the Miller loop for the negated key, and for the generator. */
+  /** The lines of the Miller loop for the negated key. */
   #keyLines: Lines | undefined;
-  static #generatorLines: Lines | undefined;
   readonly #verifiedSignatures = new Set<string>();
 
   constructor(hex: string) {
@@ -61,13 +90,12 @@ export class GroupKey {
 
   /** The library's `verify` would validate both G2 points and compute their lines at each call. */
   #checkPairing(signature: G1Point, messageHash: G1Point): boolean {
-    const { G2, fields, utils } = bls12_381;
+    const { fields, utils } = bls12_381;
     this.#keyLines ??= utils.calcPairingPrecomputes(this.#point.negate());
-    GroupKey.#generatorLines ??= utils.calcPairingPrecomputes(G2.Point.BASE);
     const [left, right] = [messageHash.toAffine(), signature.toAffine()];
     const product = bls12_381.millerLoopBatch([
       [this.#keyLines, left.x, left.y],
-      [GroupKey.#generatorLines, right.x, right.y],
+      [getGeneratorLines(), right.x, right.y],
     ]);
     return fields.Fp12.eql(fields.Fp12.finalExponentiate(product), fields.Fp12.ONE);
   }

@@ -2,6 +2,7 @@
 
 interface NodeCrypto {
   createPrivateKey(options: object): unknown;
+  createPublicKey(key: unknown): { export(options: object): Uint8Array };
   sign(algorithm: null, message: Uint8Array, key: unknown): Uint8Array;
   sign(
     algorithm: null,

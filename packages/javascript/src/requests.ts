@@ -139,7 +139,9 @@ export class AccountKey implements AccountSigner {
     this.#seed = hexToBytes(SEED.parseValue(seed, "seed"));
     const key = concatBytes(PKCS8_PREFIX, this.#seed);
     this.#nodeKey = NODE_CRYPTO?.createPrivateKey({ key, format: "der", type: "pkcs8" });
-    this.publicKey = bytesToHex(ed25519.getPublicKey(this.#seed));
+    // The library's first multiplication builds a table, which takes tens of milliseconds.
+    const der = NODE_CRYPTO?.createPublicKey(this.#nodeKey).export({ format: "der", type: "spki" });
+    this.publicKey = bytesToHex(der?.subarray(-32) ?? ed25519.getPublicKey(this.#seed));
   }
 
   /** Parses a key file of the `vidalia` command. An error never quotes its content. */
