@@ -1,17 +1,26 @@
 /** Codecs: each validates the JSON form of one type and produces its Borsh encoding. */
 
-import { concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { utf8ToBytes } from "@noble/hashes/utils.js";
 
+import { ByteWriter, isLowercaseHex } from "./byte-writer.js";
 import { VerifyError } from "./errors.js";
 import { isObject, parseJson } from "./json.js";
 
-const INTEGER_BYTES = new Uint8Array(8);
-const INTEGER_VIEW = new DataView(INTEGER_BYTES.buffer);
+const WRITER = new ByteWriter();
 
 export interface Codec<T> {
   /** Returns a validated copy of `value`. `path` names it in errors. */
   parseValue(value: unknown, path: string): T;
+  writeValue(writer: ByteWriter, value: T): void;
   encodeValue(value: T): Uint8Array;
+}
+
+export function defineCodec<T>(methods: Omit<Codec<T>, "encodeValue">): Codec<T> {
+  const encodeValue = (value: T) => {
+    methods.writeValue(WRITER.clearBytes(), value);
+    return WRITER.getBytes().slice();
+  };
+  return { ...methods, encodeValue };
 }
 
 export type ValueOf<C> = C extends Codec<infer T> ? T : never;
@@ -38,22 +47,20 @@ export function throwMalformed(path: string, expected: string): never {
 
 function defineInteger<T extends number | bigint>(
   byteCount: number,
-  convert: (value: bigint) => T,
+  convert: (value: number | bigint) => T,
 ): Codec<T> {
   const maximum = (1n << BigInt(8 * byteCount)) - 1n;
-  return {
+  const maxNumber = Math.min(Number(maximum), Number.MAX_SAFE_INTEGER);
+  return defineCodec({
     parseValue(value, path) {
-      const integer = Number.isSafeInteger(value) ? BigInt(value as number) : value;
-      if (typeof integer === "bigint" && integer >= 0n && integer <= maximum) {
-        return convert(integer);
-      }
+      // `Math.abs` turns -0 into 0.
+      if (typeof value === "number" && Number.isInteger(value) && value >= 0 && value <= maxNumber)
+        return convert(Math.abs(value));
+      if (typeof value === "bigint" && value >= 0n && value <= maximum) return convert(value);
       return throwMalformed(path, `an integer from 0 to ${maximum}`);
     },
-    encodeValue(value) {
-      INTEGER_VIEW.setBigUint64(0, BigInt(value), true);
-      return INTEGER_BYTES.slice(0, byteCount);
-    },
-  };
+    writeValue: (writer, value) => writer.writeInteger(value, byteCount),
+  });
 }
 
 export const U8 = defineInteger(1, Number);
@@ -61,65 +68,75 @@ export const U16 = defineInteger(2, Number);
 export const U32 = defineInteger(4, Number);
 export const U64 = defineInteger(8, BigInt);
 
-function prefixLength(bytes: Uint8Array): Uint8Array {
-  return concatBytes(U32.encodeValue(bytes.length), bytes);
-}
-
-export const BOOLEAN: Codec<boolean> = {
+export const BOOLEAN = defineCodec<boolean>({
   parseValue: (value, path) =>
     typeof value === "boolean" ? value : throwMalformed(path, "true or false"),
-  encodeValue: (value) => Uint8Array.of(Number(value)),
-};
+  writeValue: (writer, value) => U8.writeValue(writer, Number(value)),
+});
 
 /** A lone surrogate is refused, because it would have the encoding of U+FFFD. */
-export const TEXT: Codec<string> = {
+export const TEXT = defineCodec<string>({
   parseValue: (value, path) =>
     typeof value === "string" && !/\p{Surrogate}/u.test(value)
       ? value
       : throwMalformed(path, "a Unicode string"),
-  encodeValue: (value) => prefixLength(utf8ToBytes(value)),
-};
+  writeValue(writer, value) {
+    const bytes = utf8ToBytes(value);
+    U32.writeValue(writer, bytes.length);
+    writer.writeBytes(bytes);
+  },
+});
 
 /** Defines a byte string in lowercase hex. Without `byteCount` it has a length prefix. */
 export function defineHex(byteCount?: number): Codec<string> {
-  const hasValidLength = (text: string) =>
-    byteCount === undefined ? text.length % 2 === 0 : text.length === 2 * byteCount;
-  return {
+  const hasValidLength = (text: string) => byteCount === undefined || text.length === 2 * byteCount;
+  return defineCodec({
     parseValue: (value, path) =>
-      typeof value === "string" && hasValidLength(value) && /^[0-9a-f]*$/.test(value)
+      typeof value === "string" && hasValidLength(value) && isLowercaseHex(value)
         ? value
         : throwMalformed(path, `${byteCount ?? "whole"} bytes in lowercase hex`),
-    encodeValue: (value) =>
-      byteCount === undefined ? prefixLength(hexToBytes(value)) : hexToBytes(value),
-  };
+    writeValue(writer, value) {
+      if (byteCount === undefined) U32.writeValue(writer, value.length / 2);
+      writer.writeHex(value);
+    },
+  });
 }
 
 /** Defines one of `names`, encoded as its index. */
 export function defineEnum<const Name extends string>(names: readonly Name[]): Codec<Name> {
-  return {
+  return defineCodec({
     parseValue: (value, path) =>
       names.find((name) => name === value) ?? throwMalformed(path, `one of ${names.join(", ")}`),
-    encodeValue: (value) => Uint8Array.of(names.indexOf(value)),
-  };
+    writeValue: (writer, value) => U8.writeValue(writer, names.indexOf(value)),
+  });
 }
 
 export function defineOption<T>(codec: Codec<T>): Codec<T | null> {
-  return {
+  return defineCodec({
     parseValue: (value, path) => (value === null ? null : codec.parseValue(value, path)),
-    encodeValue: (value) =>
-      value === null ? Uint8Array.of(0) : concatBytes(Uint8Array.of(1), codec.encodeValue(value)),
-  };
+    writeValue(writer, value) {
+      BOOLEAN.writeValue(writer, value !== null);
+      if (value !== null) codec.writeValue(writer, value);
+    },
+  });
 }
 
-export function defineList<T>(codec: Codec<T>): Codec<readonly T[]> {
-  return {
-    parseValue: (value, path) =>
-      Array.isArray(value)
-        ? Array.from(value, (element, index) => codec.parseValue(element, `${path}[${index}]`))
-        : throwMalformed(path, "an array"),
-    encodeValue: (value) =>
-      concatBytes(U32.encodeValue(value.length), ...value.map((item) => codec.encodeValue(item))),
-  };
+/** Defines a list. Without `length` it has a length prefix. */
+export function defineList<T>(codec: Codec<T>, length?: number): Codec<readonly T[]> {
+  return defineCodec<readonly T[]>({
+    parseValue(value, path) {
+      if (!Array.isArray(value)) throwMalformed(path, "an array");
+      const elements: T[] = [];
+      for (const item of value)
+        elements.push(codec.parseValue(item, `${path}[${elements.length}]`));
+      if (length === undefined || elements.length === length) return elements;
+      return throwMalformed(path, `${length} elements`);
+    },
+    writeValue(writer, value) {
+      if (length === undefined) U32.writeValue(writer, value.length);
+      for (const item of value) codec.writeValue(writer, item);
+    },
+  });
 }
 
 /** Throws unless `value` is an object whose field names are all in `names`. */
@@ -135,18 +152,24 @@ export function checkFieldNames(
 
 /** Defines an object with exactly `fields`, encoded in their order. */
 export function defineStruct<F extends Fields>(fields: F): Codec<StructOf<F>> {
-  const [names, entries] = [Object.keys(fields), Object.entries(fields)];
-  return {
+  const names = Object.keys(fields);
+  const entries = Object.entries(fields).map(([name, codec]) => ({
+    name,
+    codec,
+    suffix: `.${name}`,
+  }));
+  return defineCodec({
     parseValue(value, path) {
       checkFieldNames(value, names, path);
       const result: Record<string, unknown> = {};
-      for (const [name, codec] of entries)
-        result[name] = codec.parseValue(value[name], `${path}.${name}`);
+      for (const { name, codec, suffix } of entries)
+        result[name] = codec.parseValue(value[name], path + suffix);
       return result as StructOf<F>;
     },
-    encodeValue: (value) =>
-      concatBytes(...entries.map(([name, codec]) => codec.encodeValue(value[name]))),
-  };
+    writeValue(writer, value) {
+      for (const { name, codec } of entries) codec.writeValue(writer, value[name]);
+    },
+  });
 }
 
 /** Defines an object with exactly one of `variants`, encoded after its index. */
@@ -159,12 +182,13 @@ export function defineUnion<F extends Fields>(variants: F): Codec<UnionOf<F>> {
   const selectVariant = (value: unknown, path: string) =>
     entries.find(({ name }) => isObject(value) && Object.hasOwn(value, name)) ??
     throwMalformed(path, `one of ${Object.keys(variants).join(", ")}`);
-  return {
+  return defineCodec({
     parseValue: (value, path) =>
       selectVariant(value, path).codec.parseValue(value, path) as UnionOf<F>,
-    encodeValue(value) {
+    writeValue(writer, value) {
       const { index, codec } = selectVariant(value, "value");
-      return concatBytes(Uint8Array.of(index), codec.encodeValue(value));
+      U8.writeValue(writer, index);
+      codec.writeValue(writer, value);
     },
-  };
+  });
 }

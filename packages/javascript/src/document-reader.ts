@@ -16,9 +16,9 @@ import {
   type RequestProof,
   TITLE_PROOF,
 } from "./history-formats.js";
-import { getField } from "./json.js";
+import { getField, parseBulkJson } from "./json.js";
 import type { OperatorPool } from "./operator-pool.js";
-import { mapPages, splitIntoChunks } from "./pages.js";
+import { concatResults, splitIntoChunks, streamPages } from "./pages.js";
 import {
   type Holding,
   PortfolioTally,
@@ -32,8 +32,6 @@ import type { Verifier } from "./verifier.js";
 
 /** The ids in each page of a listing but the last. */
 const MAX_PAGE_IDS = 65_536;
-/** Receipts of a portfolio that are downloaded before any of them is passed on. */
-const SEGMENT_RECEIPTS = 16_384;
 const MIRROR_GRACE_MS = 4_000;
 /** With the grace, a third of the 64 s for which operators keep the state of a period. */
 const MIRROR_SCHEDULE_MS = 16_000;
@@ -42,6 +40,14 @@ export type ReadOptions = Freshness & ProofOptions;
 
 /** Gets the verified pages of a portfolio by ascending id. */
 export type PageRecorder = (holdings: Holding[], page: ProofPage) => void | Promise<void>;
+
+/** A page of the ids of an account, with the proof of their number. */
+interface Listing {
+  readonly counts: CountsProof;
+  readonly ids: readonly bigint[];
+  /** The most ids that all pages can have. */
+  readonly maxCount: number;
+}
 
 /** Mirrors serve a download only until it has fallen behind. */
 class MirrorSchedule {
@@ -64,8 +70,8 @@ class MirrorSchedule {
 }
 
 /** Returns the ids of the page of a listing from `cursor`. */
-function parseListedIds(listing: unknown, cursor: bigint): readonly bigint[] {
-  const ids = defineList(U64).parseValue(getField(listing, "receipts"), "receipts");
+function parseListedIds(values: unknown, cursor: bigint): readonly bigint[] {
+  const ids = defineList(U64).parseValue(values, "receipts");
   checkAscending(ids);
   if ((ids[0] ?? cursor) < cursor) throwMalformed("receipts", `ids from ${cursor}`);
   return ids.length <= MAX_PAGE_IDS
@@ -137,7 +143,10 @@ export class DocumentReader {
   async fetchBatchProof(receipts: readonly Integer[], options: ReadOptions): Promise<BatchProof> {
     const ids = sortIds(receipts);
     const first = await this.#fetchBatchPage(ids.slice(0, MAX_PROOF_RECEIPTS), options);
-    const others = await this.#fetchPages(ids.slice(MAX_PROOF_RECEIPTS), first.checkpoint.period);
+    const chunks = splitIntoChunks(ids, MAX_PROOF_RECEIPTS).slice(1);
+    const others = await concatResults(
+      this.#streamPages(chunks, ids.length - MAX_PROOF_RECEIPTS, first.checkpoint.period),
+    );
     return { ...first, pages: [...first.pages, ...others] };
   }
 
@@ -171,12 +180,15 @@ export class DocumentReader {
     recordPage: PageRecorder,
   ): Promise<PortfolioProof> {
     const { format_version, checkpoint, state, leaf } = account;
-    const { counts, ids } = await this.#fetchPortfolioIds(account, needsAgreement);
+    let first = await this.#fetchListing(leaf.id, checkpoint.period + 1n, 0n);
+    // A period without a block repeats the state.
+    while (first.counts.checkpoint.root === checkpoint.root)
+      first = await this.#fetchListing(leaf.id, first.counts.checkpoint.period + 1n, 0n);
     const receipts = { format_version, checkpoint, state, pages: [] };
-    const proof = { format_version, account: leaf.id, counts, receipts };
-    const [tally, schedule] = [new PortfolioTally(proof), new MirrorSchedule(ids.length)];
-    for (const segment of splitIntoChunks(ids, SEGMENT_RECEIPTS)) {
-      const pages = await this.#fetchPages(segment, checkpoint.period, schedule);
+    const proof = { format_version, account: leaf.id, counts: first.counts, receipts };
+    const tally = new PortfolioTally(proof);
+    const chunks = this.#streamIdChunks(account, first, needsAgreement);
+    for await (const pages of this.#streamPages(chunks, first.maxCount, checkpoint.period)) {
       tally.addPages(pages);
       for (const page of pages) await recordPage(listHoldings({ state, pages: [page] }), page);
     }
@@ -184,43 +196,45 @@ export class DocumentReader {
     return proof;
   }
 
-  async #fetchPortfolioIds(
-    { checkpoint, state, leaf }: AccountProof,
+  /** Yields strictly ascending ids, and holds one page of the listing. */
+  async *#streamIdChunks(
+    { state, leaf }: AccountProof,
+    first: Listing,
     needsAgreement: boolean,
-  ): Promise<{ counts: CountsProof; ids: readonly bigint[] }> {
-    const [path, pages] = [`/v1/accounts/${leaf.id}/portfolio`, new Array<readonly bigint[]>()];
-    for (let [period, cursor] = [checkpoint.period + 1n, 0n]; ;) {
-      const { counts, maxCount, ...listing } = await this.#fetchListing(
-        path,
-        leaf.id,
-        period,
-        cursor,
-      );
-      // A period without a block repeats the state.
-      if (counts.checkpoint.root === checkpoint.root) {
-        period++;
-        continue;
-      }
-      const select = (response: unknown) => parseListedIds(response, cursor);
-      const ids = needsAgreement
-        ? await this.pool.fetchAgreedValue(`${path}?period=${period}&cursor=${cursor}`, select)
-        : listing.ids;
-      cursor = (ids.at(-1) ?? -1n) + 1n;
-      if (cursor > state.receipts.size || MAX_PAGE_IDS * pages.length + ids.length > maxCount)
-        throwMalformed("receipts", `at most ${maxCount} ids that exist`);
-      pages.push(ids);
-      if (ids.length < MAX_PAGE_IDS) return { counts, ids: pages.flat() };
+  ): AsyncGenerator<bigint[]> {
+    const { period } = first.counts.checkpoint;
+    const fetchIds = async (cursor: bigint) => {
+      if (!needsAgreement)
+        return (cursor === 0n ? first : await this.#fetchListing(leaf.id, period, cursor)).ids;
+      const path = `/v1/accounts/${leaf.id}/portfolio?period=${period}&cursor=${cursor}`;
+      // Validating each of the equal answers of 34 members would take as long as the proofs.
+      const select = (response: unknown) => JSON.stringify(getField(response, "receipts") ?? null);
+      const text = await this.pool.fetchAgreedValue(path, select, { parseBody: parseBulkJson });
+      return parseListedIds(JSON.parse(text), cursor);
+    };
+    for (let [cursor, idCount] = [0n, 0]; ;) {
+      const ids = await fetchIds(cursor);
+      [cursor, idCount] = [(ids.at(-1) ?? -1n) + 1n, idCount + ids.length];
+      if (cursor > state.receipts.size || idCount > first.maxCount)
+        throwMalformed("receipts", `at most ${first.maxCount} ids that exist`);
+      yield* splitIntoChunks(ids, MAX_PROOF_RECEIPTS);
+      if (ids.length < MAX_PAGE_IDS) return;
     }
   }
 
-  #fetchListing(path: string, account: number, period: bigint, cursor: bigint) {
-    const route = { path, query: `&cursor=${cursor}`, needsOptionalData: true };
+  #fetchListing(account: number, period: bigint, cursor: bigint): Promise<Listing> {
+    const route = {
+      path: `/v1/accounts/${account}/portfolio`,
+      query: `&cursor=${cursor}`,
+      needsOptionalData: true,
+      parseBody: parseBulkJson,
+    };
     return this.reader.readProof(route, { period }, (response) => {
       const counts = COUNTS_PROOF.parseValue(getField(response, "counts"), "counts");
       this.verifier.verifyCheckpoint(counts.checkpoint, { period });
       const [{ held, pledged }, ids] = [
         checkCounts(counts, account),
-        parseListedIds(response, cursor),
+        parseListedIds(getField(response, "receipts"), cursor),
       ];
       const minCount = cursor === 0n ? Math.min(Math.max(held, pledged), MAX_PAGE_IDS) : 0;
       if (ids.length < minCount || ids.length > held + pledged) {
@@ -230,19 +244,21 @@ export class DocumentReader {
     });
   }
 
-  #fetchPages(
-    ids: readonly bigint[],
+  /** `chunks` have about `idCount` ids. */
+  #streamPages(
+    chunks: Iterable<bigint[]> | AsyncIterable<bigint[]>,
+    idCount: number,
     period: bigint,
-    schedule = new MirrorSchedule(ids.length),
-  ): Promise<ProofPage[]> {
+  ): AsyncGenerator<ProofPage[]> {
+    const schedule = new MirrorSchedule(idCount);
     const fetchChunk = async (chunk: bigint[]) => {
       const { pages } = await this.#fetchBatchPage(chunk, { period }, schedule.allowsMirrors());
       schedule.recordProgress(chunk.length);
       return [...pages];
     };
     // The wait for a response head uses no bandwidth, so it does not narrow the window.
-    const getTransferMs = () => this.pool.listed.transferMs;
-    return mapPages(splitIntoChunks(ids, MAX_PROOF_RECEIPTS), fetchChunk, 1, getTransferMs);
+    const getTimeMs = () => this.pool.listed.transferMs;
+    return streamPages(chunks, fetchChunk, { windowPages: 1, getTimeMs });
   }
 
   #fetchBatchPage(
@@ -253,6 +269,7 @@ export class DocumentReader {
     const route = {
       path: "/v1/proofs/batch",
       allowsMirrors,
+      parseBody: parseBulkJson,
       buildBody: () => ({ receipts: ids.map(Number) }),
     };
     return this.reader.readProof(route, options, (response, selectPeriod) => {

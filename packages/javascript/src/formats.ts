@@ -2,13 +2,13 @@
 
 import {
   BOOLEAN,
-  type Codec,
   TEXT,
   U16,
   U32,
   U64,
   U8,
   type ValueOf,
+  defineCodec,
   defineEnum,
   defineHex,
   defineList,
@@ -27,13 +27,13 @@ export const UNIT = defineEnum(["gram", "centipound"]);
 export const BLS_SIGNATURE = defineHex(48);
 export const PATH = defineList(HASH);
 
-const PLEDGEE: Codec<number | null> = {
+const PLEDGEE = defineCodec<number | null>({
   parseValue(value, path) {
-    const pledgee = defineOption(U32).parseValue(value, path);
+    const pledgee = value === null ? null : U32.parseValue(value, path);
     return pledgee === NO_PLEDGEE ? throwMalformed(path, `an id below ${NO_PLEDGEE}`) : pledgee;
   },
-  encodeValue: (value) => U32.encodeValue(value ?? NO_PLEDGEE),
-};
+  writeValue: (writer, value) => U32.writeValue(writer, value ?? NO_PLEDGEE),
+});
 
 export const CHECKPOINT = defineStruct({ period: U64, root: HASH, signature: BLS_SIGNATURE });
 export type Checkpoint = ValueOf<typeof CHECKPOINT>;

@@ -37,7 +37,7 @@ export type VerifyResponse<T> = (response: unknown, selectPeriod: (stated: bigin
 
 export interface ProofRoute extends Pick<
   Exchange<unknown>,
-  "buildBody" | "needsOptionalData" | "requiredReceipt"
+  "buildBody" | "needsOptionalData" | "parseBody" | "requiredReceipt"
 > {
   readonly path: string;
   /** Further parameters, each after `&`. */
@@ -47,7 +47,7 @@ export interface ProofRoute extends Pick<
 
 interface Read<T> extends Pick<
   Exchange<T>,
-  "path" | "traffic" | "buildBody" | "needsOptionalData" | "requiredReceipt"
+  "path" | "traffic" | "buildBody" | "needsOptionalData" | "parseBody" | "requiredReceipt"
 > {
   readonly minPeriod: bigint;
   readonly isExact: boolean;

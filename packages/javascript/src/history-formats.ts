@@ -2,7 +2,6 @@
 
 import {
   BOOLEAN,
-  type Codec,
   U32,
   U64,
   U8,
@@ -12,7 +11,6 @@ import {
   defineOption,
   defineStruct,
   defineUnion,
-  throwMalformed,
 } from "./codec.js";
 import {
   BLOCK_RECORD,
@@ -35,18 +33,6 @@ import { REQUEST_BODY } from "./requests.js";
 export const ACCOUNTS_PER_COUNTS_LEAF = 6;
 /** Most receipts that one call proves. */
 export const MAX_PROOF_RECEIPTS = 256;
-
-/** Defines a list of exactly `length` elements, which has no length prefix. */
-function defineArray<T>(codec: Codec<T>, length: number): Codec<readonly T[]> {
-  const list = defineList(codec);
-  return {
-    parseValue(value, path) {
-      const elements = list.parseValue(value, path);
-      return elements.length === length ? elements : throwMalformed(path, `${length} elements`);
-    },
-    encodeValue: (value) => list.encodeValue(value).subarray(4),
-  };
-}
 
 export const EXECUTED_REQUEST = defineStruct({
   key: PUBLIC_KEY,
@@ -106,7 +92,7 @@ export type PortfolioCounts = ValueOf<typeof PORTFOLIO_COUNTS>;
 export const COUNTS_COMMITMENT = defineStruct({ state_root: HASH, counts: TREE_HEAD });
 export const COUNTS_LEAF = defineStruct({
   first_account: U32,
-  counts: defineArray(PORTFOLIO_COUNTS, ACCOUNTS_PER_COUNTS_LEAF),
+  counts: defineList(PORTFOLIO_COUNTS, ACCOUNTS_PER_COUNTS_LEAF),
 });
 export const COUNTS_PROOF = defineStruct({
   ...SIGNED_STATE,

@@ -116,8 +116,7 @@ export class RequestFinder {
       `/v1/requests/${id}/history`,
       (response) => classifyHistory(response, expiresAtMs),
       // Faulty operators and one that has pruned its history must not hide what the others know.
-      ({ outcome }) => outcome === "unknown",
-      deadlineMs,
+      { needsQuorum: ({ outcome }) => outcome === "unknown", deadlineMs },
     );
   }
 }

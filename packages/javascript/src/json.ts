@@ -68,12 +68,19 @@ export function parseResponseJson(input: Uint8Array): unknown {
   return parseJson(input, MAX_RESPONSE_BYTES);
 }
 
+function hasInexactNumber(value: unknown): boolean {
+  if (typeof value === "number") return !Number.isSafeInteger(value);
+  if (typeof value !== "object" || value === null) return false;
+  return (Array.isArray(value) ? value : Object.values(value)).some(hasInexactNumber);
+}
+
 /**
  * A faster `parseJson` for a response whose text no other program reads. The last of duplicate
- * fields counts, and no codec accepts its integers from 2^53.
+ * fields may count, and an integer below 2^53 may be a `number`.
  */
 export function parseBulkJson(input: Uint8Array): unknown {
-  return JSON.parse(decodeText(input, MAX_RESPONSE_BYTES));
+  const value: unknown = JSON.parse(decodeText(input, MAX_RESPONSE_BYTES));
+  return hasInexactNumber(value) ? parseResponseJson(input) : value;
 }
 
 /**

@@ -1,18 +1,29 @@
 /** Merkle inclusion paths (RFC 9162, section 2.1.3). */
 
 import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex } from "@noble/hashes/utils.js";
 
+import { ByteWriter } from "./byte-writer.js";
+import type { Codec } from "./codec.js";
 import type { TreeHead } from "./formats.js";
 import { NODE_CRYPTO } from "./node-crypto.js";
 
 const LEAF_PREFIX = Uint8Array.of(0);
 const NODE_PREFIX = Uint8Array.of(1);
+const WRITER = new ByteWriter();
+
+function hashWriter(writer: ByteWriter): string {
+  const message = writer.getBytes();
+  return NODE_CRYPTO?.hash("sha256", message, "hex") ?? bytesToHex(sha256(message));
+}
 
 /** Returns the SHA-256 hash of the concatenation of `parts`, in hex. */
 export function hashParts(...parts: Uint8Array[]): string {
-  const message = concatBytes(...parts);
-  return NODE_CRYPTO?.hash("sha256", message, "hex") ?? bytesToHex(sha256(message));
+  return hashWriter(parts.reduce((writer, part) => writer.writeBytes(part), WRITER.clearBytes()));
+}
+
+function hashChildren(left: string, right: string): string {
+  return hashWriter(WRITER.clearBytes().writeBytes(NODE_PREFIX).writeHex(left).writeHex(right));
 }
 
 /** The last hashed node at each index of a path. The paths of one batch share most of their nodes. */
@@ -21,7 +32,7 @@ const lastNodes: { left: string; right: string; hash: string }[] = [];
 function hashNode(pathIndex: number, left: string, right: string): string {
   const last = lastNodes[pathIndex];
   if (last?.left === left && last.right === right) return last.hash;
-  const hash = hashParts(NODE_PREFIX, hexToBytes(left), hexToBytes(right));
+  const hash = hashChildren(left, right);
   lastNodes[pathIndex] = { left, right, hash };
   return hash;
 }
@@ -84,36 +95,34 @@ export function rebasePath(
 }
 
 /** Returns whether exactly `nodes` prove `leaves` at the strictly ascending `indexes`. */
-export function verifyMultiproof(
-  leaves: readonly Uint8Array[],
+export function verifyMultiproof<T>(
+  codec: Codec<T>,
+  leaves: readonly T[],
   indexes: readonly bigint[],
   tree: TreeHead,
   nodes: readonly string[],
 ): boolean {
   if (leaves.length !== indexes.length || (indexes.at(-1) ?? tree.size) >= tree.size) return false;
-  let level = new Map(
-    indexes.map((index, position) => [
-      index,
-      hashParts(LEAF_PREFIX, leaves[position] as Uint8Array),
-    ]),
-  );
+  let level = indexes.map((index, position) => {
+    codec.writeValue(WRITER.clearBytes().writeBytes(LEAF_PREFIX), leaves[position] as T);
+    return { index, hash: hashWriter(WRITER) };
+  });
   let nodeCount = 0;
-  for (let lastIndex = tree.size - 1n; lastIndex > 0n; lastIndex /= 2n) {
-    const parents = new Map<bigint, string>();
-    for (const [index, hash] of level) {
-      if (parents.has(index / 2n)) continue;
-      if ((index ^ 1n) > lastIndex) {
-        parents.set(index / 2n, hash);
-        continue;
+  for (let lastIndex = tree.size - 1n; lastIndex > 0n; lastIndex >>= 1n) {
+    const parents: typeof level = [];
+    for (let position = 0; position < level.length; position++) {
+      const { index, hash } = level[position] as (typeof level)[number];
+      const siblingIndex = index ^ 1n;
+      let parent = hash;
+      if (siblingIndex <= lastIndex) {
+        const isNext = level[position + 1]?.index === siblingIndex;
+        const sibling = isNext ? level[++position]?.hash : nodes[nodeCount++];
+        if (sibling === undefined) return false;
+        parent = siblingIndex < index ? hashChildren(sibling, hash) : hashChildren(hash, sibling);
       }
-      const sibling = level.get(index ^ 1n) ?? nodes[nodeCount++];
-      if (sibling === undefined) return false;
-      parents.set(
-        index / 2n,
-        hashParts(NODE_PREFIX, hexToBytes(index % 2n === 1n ? sibling + hash : hash + sibling)),
-      );
+      parents.push({ index: index >> 1n, hash: parent });
     }
     level = parents;
   }
-  return nodeCount === nodes.length && level.get(0n) === tree.root;
+  return nodeCount === nodes.length && level[0]?.hash === tree.root;
 }

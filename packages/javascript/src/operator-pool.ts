@@ -28,6 +28,10 @@ const STALLED_READ_MS = 1_000;
 const REFRESH_MS = 3_000;
 const UNPROVED_MESSAGE = "no current proof of the committee";
 
+interface AgreementOptions<T> extends Pick<Exchange<T>, "deadlineMs" | "parseBody"> {
+  readonly needsQuorum?: (value: T) => boolean;
+}
+
 /** A proof of other members has replaced the committee of an open read. */
 class CommitteeChangedError extends UnavailableError {}
 
@@ -94,8 +98,7 @@ export class OperatorPool {
   fetchAgreedValue<T>(
     path: string,
     select: (response: unknown) => T,
-    needsQuorum?: (value: T) => boolean,
-    deadlineMs?: number,
+    { needsQuorum, deadlineMs, parseBody }: AgreementOptions<T> = {},
   ): Promise<T> {
     return this.runSignedRead(deadlineMs ?? this.computeDeadlineMs(), (committee) => {
       const tally = new Tally();
@@ -114,6 +117,7 @@ export class OperatorPool {
         committee,
         needsAgreement: true,
         deadlineMs,
+        parseBody,
         acceptResponse,
       });
     });

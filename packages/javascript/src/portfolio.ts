@@ -120,8 +120,7 @@ export function checkPages(proof: PagedProof): void {
       nodes: readonly string[],
     ) => {
       const indexes = sortIds(page.receipts.map((receipt) => receipt[indexField]));
-      const leaves = page[tree].map((leaf) => codec.encodeValue(leaf as T));
-      if (!verifyMultiproof(leaves, indexes, proof.state[tree], nodes)) {
+      if (!verifyMultiproof(codec, page[tree] as readonly T[], indexes, proof.state[tree], nodes)) {
         throw new VerifyError(
           "invalid_path",
           `the nodes do not prove the ${tree} from index ${indexes[0] ?? 0}`,

@@ -132,8 +132,7 @@ export async function submitPage(
       await pool.runExchange({
         path: `/v1/requests/${proofRequest ? "block-proof" : "batch"}?wait_ms=${WRITE_WAIT_MS}`,
         traffic: "write",
-        // A proof may have integers from 2^53.
-        parseBody: proofRequest ? undefined : parseBulkJson,
+        parseBody: parseBulkJson,
         // A hedge during the upload would only share the uplink with it.
         readyInMs: sizer.estimateExcessUploadMs(countBytes(requests)),
         bodyBytes: 2 * countBytes(requests),

@@ -189,14 +189,13 @@ def test_download_one_page_at_a_time_only_on_slow_link(
                 time.sleep(0.1 * is_link_slow)
             self.wfile.write(document["text"].encode())
 
-    monkeypatch.setattr("vidalia.document_reader.MAX_PROOF_RECEIPTS", 1)
     with ExitStack() as stack:
         server = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), Handler))
         Thread(target=server.serve_forever, args=[0.01]).start()
         stack.callback(server.shutdown)
         registry = build_registry([f"http://127.0.0.1:{server.server_port}"])
         client = stack.enter_context(Client(registry, get_time_ms=lambda: NOW_MS + 2_000))
-        client._documents._fetch_pages(document["receipts"] * 3, 900_000_000)
+        list(client._documents._stream_pages([document["receipts"]] * 3, 3, 900_000_000))
     gaps_s = [right - left for left, right in itertools.pairwise(start_times)]
     assert (min(gaps_s) > 2) == is_link_slow
 
@@ -218,8 +217,7 @@ def test_leave_mirror_that_is_behind_schedule(
     clock = SimpleNamespace(monotonic=lambda: elapsed_s[0])
     monkeypatch.setattr("vidalia.document_reader.time", clock)
     client = create_client(build_server("operator", 0), mirrors=(build_server("mirror", 4.5),))
-    monkeypatch.setattr("vidalia.document_reader.MAX_PROOF_RECEIPTS", 1)
-    client._documents._fetch_pages(document["receipts"] * 40, 900_000_000)
+    list(client._documents._stream_pages([document["receipts"]] * 40, 40, 900_000_000))
     assert 1 <= servers.count("mirror") <= 12
 
 

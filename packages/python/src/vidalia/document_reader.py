@@ -1,8 +1,10 @@
 """Fetches request, title, batch and portfolio proofs, which can take several responses."""
 
+import json
 import time
-from collections.abc import Callable, Mapping, Sequence
-from dataclasses import replace
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
+from contextlib import closing
+from dataclasses import dataclass, replace
 from functools import partial
 
 from vidalia.codec import HASH_CODEC, U64_CODEC, parse_struct, raise_malformed, require_object
@@ -18,10 +20,10 @@ from vidalia.history_formats import (
     RequestProof,
     TitleProof,
 )
-from vidalia.json_text import get_field
+from vidalia.json_text import get_field, parse_bulk_json
 from vidalia.operations import VersionedReceipt
 from vidalia.operator_pool import OperatorPool
-from vidalia.pages import map_pages, split_into_chunks
+from vidalia.pages import split_into_chunks, stream_pages
 from vidalia.portfolio import (
     Holding,
     PortfolioTally,
@@ -34,14 +36,22 @@ from vidalia.verifier import Verifier
 
 _MAX_PAGE_IDS = 65_536
 """The ids in each page of a listing but the last."""
-_SEGMENT_RECEIPTS = 16_384
-"""Receipts of a portfolio that are downloaded before any of them is passed on."""
 _MIRROR_GRACE_S = 4
 _MIRROR_SCHEDULE_S = 16
 """With the grace, a third of the 64 s for which operators keep the state of a period."""
 
 PageRecorder = Callable[[list[Holding], ProofPage], object]
 """Gets the verified pages of a portfolio by ascending id."""
+
+
+@dataclass(frozen=True)
+class _Listing:
+    """A page of the ids of an account, with the proof of their number."""
+
+    counts: CountsProof
+    ids: list[int]
+    max_count: int
+    """The most ids that all pages can have."""
 
 
 class _MirrorSchedule:
@@ -58,15 +68,20 @@ class _MirrorSchedule:
         return not self._is_behind
 
 
-def _parse_listed_ids(listing: object, cursor: int) -> list[int]:
+def _parse_listed_ids(values: object, cursor: int) -> list[int]:
     """Returns the ids of the page of a listing from `cursor`."""
-    if not isinstance(values := get_field(listing, "receipts"), list):
+    if not isinstance(values, list):
         raise_malformed("receipts", "an array")
     ids = [U64_CODEC.parse_value(value, "receipt") for value in values]
     check_ascending([cursor - 1, *ids])
     if len(ids) > _MAX_PAGE_IDS:
         raise_malformed("receipts", f"at most {_MAX_PAGE_IDS} ids")
     return ids
+
+
+def _format_ids(listing: object) -> str:
+    """Validating each of the equal answers of 34 members would take as long as the proofs."""
+    return json.dumps(get_field(listing, "receipts"))
 
 
 class DocumentReader:
@@ -119,8 +134,9 @@ class DocumentReader:
     def fetch_batch_proof(self, receipts: Sequence[int], period: int | None) -> BatchProof:
         ids = sorted({U64_CODEC.parse_value(receipt, "receipt") for receipt in receipts})
         first = self._fetch_batch_page(ids[:MAX_PROOF_RECEIPTS], period)
-        others = self._fetch_pages(ids[MAX_PROOF_RECEIPTS:], first.checkpoint.period)
-        return replace(first, pages=first.pages + others)
+        chunks = split_into_chunks(ids, MAX_PROOF_RECEIPTS)[1:]
+        others = self._stream_pages(chunks, len(ids) - MAX_PROOF_RECEIPTS, first.checkpoint.period)
+        return replace(first, pages=(*first.pages, *others))
 
     def fetch_portfolio(self, account: AccountProof) -> PortfolioProof:
         """Returns the portfolio of the account of `account` at the checkpoint of that proof."""
@@ -146,64 +162,66 @@ class DocumentReader:
     ) -> PortfolioProof:
         """Returns the proof without its pages."""
         version, checkpoint = account.format_version, account.checkpoint
-        counts, ids = self._fetch_portfolio_ids(account, needs_agreement)
+        first = self._fetch_listing(account.leaf.id, checkpoint.period + 1, 0)
+        # A period without a block repeats the state.
+        while first.counts.checkpoint.root == checkpoint.root:
+            first = self._fetch_listing(account.leaf.id, first.counts.checkpoint.period + 1, 0)
         receipts = BatchProof(version, checkpoint, account.state, ())
-        proof = PortfolioProof(version, account.leaf.id, counts, receipts)
-        tally, schedule = PortfolioTally(proof), _MirrorSchedule(len(ids))
-        for segment in split_into_chunks(ids, _SEGMENT_RECEIPTS):
-            tally.add_pages(pages := self._fetch_pages(segment, checkpoint.period, schedule))
+        proof = PortfolioProof(version, account.leaf.id, first.counts, receipts)
+        tally = PortfolioTally(proof)
+        chunks = self._stream_id_chunks(account, first, needs_agreement)
+        with closing(self._stream_pages(chunks, first.max_count, checkpoint.period)) as pages:
             for page in pages:
+                tally.add_pages([page])
                 record_page(list_page_holdings(page), page)
         tally.check_completeness()
         return proof
 
-    def _fetch_portfolio_ids(
-        self, proof: AccountProof, needs_agreement: bool
-    ) -> tuple[CountsProof, list[int]]:
-        account, period, ids = proof.leaf.id, proof.checkpoint.period + 1, list[int]()
-        path = f"/v1/accounts/{account}/portfolio"
+    def _stream_id_chunks(
+        self, proof: AccountProof, first: _Listing, needs_agreement: bool
+    ) -> Iterator[Sequence[int]]:
+        """Yields strictly ascending ids, and holds one page of the listing."""
+        account, period = proof.leaf.id, first.counts.checkpoint.period
+        cursor = id_count = 0
         while True:
-            cursor = ids[-1] + 1 if ids else 0
-            counts, page, max_count = self._fetch_listing(path, account, period, cursor)
-            # A period without a block repeats the state.
-            if counts.checkpoint.root == proof.checkpoint.root:
-                period += 1
-                continue
             if needs_agreement:
-                select = partial(_parse_listed_ids, cursor=cursor)
-                page = self._pool.fetch_agreed_value(
-                    f"{path}?period={period}&cursor={cursor}", select
-                )
-            ids += page
-            if max(page, default=-1) >= proof.state.receipts.size or len(ids) > max_count:
-                raise_malformed("receipts", f"at most {max_count} ids that exist")
-            if len(page) < _MAX_PAGE_IDS:
-                return counts, ids
+                path = f"/v1/accounts/{account}/portfolio?period={period}&cursor={cursor}"
+                text = self._pool.fetch_agreed_value(path, _format_ids, parse_body=parse_bulk_json)
+                ids = _parse_listed_ids(json.loads(text), cursor)
+            else:
+                ids = (self._fetch_listing(account, period, cursor) if cursor else first).ids
+            cursor, id_count = max(ids, default=-1) + 1, id_count + len(ids)
+            if cursor > proof.state.receipts.size or id_count > first.max_count:
+                raise_malformed("receipts", f"at most {first.max_count} ids that exist")
+            yield from split_into_chunks(ids, MAX_PROOF_RECEIPTS)
+            if len(ids) < _MAX_PAGE_IDS:
+                return
 
-    def _fetch_listing(
-        self, path: str, account: int, period: int, cursor: int
-    ) -> tuple[CountsProof, list[int], int]:
-        """Returns the counts, a page of ids, and the most ids that all pages can have."""
-
-        def verify_listing(
-            listing: Mapping[str, object], period: int
-        ) -> tuple[CountsProof, list[int], int]:
+    def _fetch_listing(self, account: int, period: int, cursor: int) -> _Listing:
+        def verify_listing(listing: Mapping[str, object], period: int) -> _Listing:
             document = require_object(listing.get("counts"))
             proof = parse_struct(CountsProof, document, "counts")
             self._verifier.verify_checkpoint(require_object(document["checkpoint"]), period=period)
-            counts, ids = check_counts(proof, account), _parse_listed_ids(listing, cursor)
+            counts = check_counts(proof, account)
+            ids = _parse_listed_ids(listing.get("receipts"), cursor)
             min_count = 0 if cursor else min(max(counts.held, counts.pledged), _MAX_PAGE_IDS)
             if not min_count <= len(ids) <= counts.held + counts.pledged:
                 raise_malformed("receipts", f"the ids of {counts}")
-            return proof, ids, counts.held + counts.pledged
+            return _Listing(proof, ids, counts.held + counts.pledged)
 
-        route = ProofRoute(path, query=f"&cursor={cursor}", needs_optional_data=True)
+        route = ProofRoute(
+            f"/v1/accounts/{account}/portfolio",
+            query=f"&cursor={cursor}",
+            needs_optional_data=True,
+            parse_body=parse_bulk_json,
+        )
         return self._reader.read_proof(route, verify_listing, period)
 
-    def _fetch_pages(
-        self, ids: Sequence[int], period: int, shared_schedule: _MirrorSchedule | None = None
-    ) -> tuple[ProofPage, ...]:
-        schedule = shared_schedule or _MirrorSchedule(len(ids))
+    def _stream_pages(
+        self, chunks: Iterable[Sequence[int]], id_count: int, period: int
+    ) -> Generator[ProofPage, None, None]:
+        """`chunks` have about `id_count` ids."""
+        schedule = _MirrorSchedule(id_count)
 
         def fetch_chunk(chunk: Sequence[int]) -> list[ProofPage]:
             proof = self._fetch_batch_page(chunk, period, allows_mirrors=schedule.allows_mirrors())
@@ -212,9 +230,7 @@ class DocumentReader:
 
         # The wait for a response head uses no bandwidth, so it does not narrow the window.
         get_time_s = self._pool.listed.transfer_clock.get_time_s
-        return tuple(
-            map_pages(split_into_chunks(ids, MAX_PROOF_RECEIPTS), fetch_chunk, 1, get_time_s)
-        )
+        return stream_pages(chunks, fetch_chunk, 1, get_time_s)
 
     def _fetch_batch_page(
         self, ids: Sequence[int], period: int | None, *, allows_mirrors: bool = True
@@ -223,6 +239,7 @@ class DocumentReader:
             "/v1/proofs/batch",
             build_body=lambda _: {"receipts": ids},
             allows_mirrors=allows_mirrors,
+            parse_body=parse_bulk_json,
         )
         return self._reader.read_proof(
             route, partial(self._verifier.verify_batch_proof, receipts=ids), period

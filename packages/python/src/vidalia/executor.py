@@ -13,7 +13,7 @@ class ThreadExecutor(Executor):
     """Runs each task on its own thread. `submit` blocks while `max_thread_count` of them run."""
 
     def __init__(self, max_thread_count: int) -> None:
-        self._permits, self._futures = Semaphore(max_thread_count), list[Future[Any]]()
+        self._permits, self._futures = Semaphore(max_thread_count), set[Future[Any]]()
 
     def submit(self, task: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> Future[T]:
         future = Future[T]()
@@ -29,7 +29,7 @@ class ThreadExecutor(Executor):
 
         self._permits.acquire()
         Thread(target=run_task, daemon=True).start()
-        self._futures.append(future)
+        self._futures = {future, *(other for other in self._futures if not other.done())}
         return future
 
     def __exit__(self, *_: object) -> None:

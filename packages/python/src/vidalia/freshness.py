@@ -22,7 +22,7 @@ from vidalia.expectation import (
 from vidalia.failover.driver import Call, Exchange, PendingError
 from vidalia.failover.pool import Traffic
 from vidalia.formats import Acknowledgment
-from vidalia.json_text import get_field
+from vidalia.json_text import get_field, parse_response_json
 from vidalia.operator_pool import OperatorPool
 from vidalia.time_floor import TimeFloor
 from vidalia.transport import WAIT_MS
@@ -50,6 +50,7 @@ class ProofRoute:
     traffic: Traffic = "proof"
     allows_mirrors: bool = True
     required_receipt: int | None = None
+    parse_body: Callable[[bytes], object] = parse_response_json
 
 
 _LATEST_CHECKPOINT = ProofRoute(
@@ -183,6 +184,7 @@ class FreshReader:
             path,
             lambda response, _: verify_document(require_object(response), period=period),
             build_body=route.build_body,
+            parse_body=route.parse_body,
             traffic=route.traffic,
             needs_optional_data=route.needs_optional_data,
             period=period,
@@ -218,6 +220,7 @@ class FreshReader:
             path,
             accept_response,
             build_body=route.build_body,
+            parse_body=route.parse_body,
             traffic=route.traffic,
             needs_optional_data=route.needs_optional_data,
             period=min_period,

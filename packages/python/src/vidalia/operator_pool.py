@@ -23,6 +23,7 @@ from vidalia.failover.driver import (
     UnsignedRefusalError,
     get_monotonic_ms,
 )
+from vidalia.json_text import parse_response_json
 from vidalia.registry import Registry
 from vidalia.verifier import Verifier
 
@@ -99,6 +100,7 @@ class OperatorPool:
         select: Callable[[object], T],
         needs_quorum: Callable[[T], bool] = lambda _: False,
         deadline_ms: int | None = None,
+        parse_body: Callable[[bytes], object] = parse_response_json,
     ) -> T:
         """Returns `select` of the response to `path` once an honest member has signed it."""
 
@@ -115,7 +117,7 @@ class OperatorPool:
         def read_value(committee: Committee) -> T:
             accept = partial(accept_response, committee, Tally())
             exchange = Exchange(path, accept, needs_agreement=True, deadline_ms=deadline_ms)
-            return self.run_exchange(replace(exchange, committee=committee))
+            return self.run_exchange(replace(exchange, committee=committee, parse_body=parse_body))
 
         return self.run_signed_read(deadline_ms or self.compute_deadline_ms(), read_value)
 
