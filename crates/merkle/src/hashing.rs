@@ -8,8 +8,6 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 /// Number of messages per library call: a multiple of the SIMD width that stays in the L1 cache.
 pub(crate) const BATCH_LENGTH: usize = 64;
-#[cfg(target_arch = "x86_64")]
-const MIN_AVX512_MESSAGES: usize = 16;
 
 /// A leaf that is stored in a fixed number of bytes.
 pub trait Record: FromBytes + IntoBytes + Immutable + Copy + Send + Sync {
@@ -34,11 +32,7 @@ impl Message for &[u8] {}
 impl<const LENGTH: usize> Message for [u8; LENGTH] {
     #[cfg(target_arch = "x86_64")]
     fn try_hash_batch(messages: &[Self]) -> Option<Vec<Hash>> {
-        // The library hashes 16 messages at once with AVX-512.
-        if messages.len() >= MIN_AVX512_MESSAGES && is_x86_feature_detected!("avx512bw") {
-            return None;
-        }
-        crate::sha_lanes::try_hash_messages(messages)
+        crate::sha256::try_hash_messages(messages)
     }
 }
 

@@ -21,7 +21,7 @@ mod parallel;
 mod persistent_tree;
 mod record_tree;
 #[cfg(target_arch = "x86_64")]
-mod sha_lanes;
+mod sha256;
 mod sparse;
 mod subtree;
 mod undo;
