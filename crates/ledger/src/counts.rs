@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use vidalia_merkle::{PackedTree, Record, TreeView};
+use vidalia_merkle::{PackedTree, Record, Savepoint, TreeView};
 use vidalia_types::{
     ACCOUNTS_PER_COUNTS_LEAF, AccountId, CountsLeaf, PortfolioCounts, ReceiptId, ReceiptStatus,
 };
@@ -101,8 +101,8 @@ struct CountChange {
 pub(crate) struct PendingCounts(Vec<CountChange>);
 
 impl PendingCounts {
-    /// Takes in the uncommitted changes of `receipts`.
-    pub(crate) fn update(&mut self, receipts: &ReceiptTree) {
+    /// Takes in the changes of `receipts` since `savepoint`.
+    pub(crate) fn update(&mut self, receipts: &ReceiptTree, savepoint: Savepoint) {
         let mut add_changes = |record, difference| {
             visit_counts(record, |account, index| {
                 self.0.push(CountChange {
@@ -112,7 +112,7 @@ impl PendingCounts {
                 });
             });
         };
-        for (index, previous) in receipts.iterate_changes() {
+        for (index, previous) in receipts.iterate_changes_since(savepoint) {
             previous
                 .into_iter()
                 .for_each(|previous| add_changes(previous, -1));

@@ -141,14 +141,18 @@ fn build_receipts(
     source: &impl GenesisRecords,
 ) -> LedgerResult<(ReceiptTree, Summaries)> {
     let (data, count) = (&*context.data, source.get_receipt_count() as usize);
-    let mut receipts = load_receipts(data, (count, count), |chunk_index, destination| {
-        let ids = ((chunk_index as u64) << CHUNK_LEVEL..).take(destination.len());
-        let records =
-            ids.map(|id| ReceiptRecord::from_receipt(&source.build_receipt(ReceiptId(id))));
-        source.add_progress(destination.len());
-        place_chunk(data, (chunk_index, None), records.collect(), destination)
-    })?;
-    receipts.tree.halve_level_limit();
+    let mut receipts = load_receipts(
+        data,
+        (count, count),
+        |_| false,
+        |chunk_index, destination| {
+            let ids = ((chunk_index as u64) << CHUNK_LEVEL..).take(destination.len());
+            let records =
+                ids.map(|id| ReceiptRecord::from_receipt(&source.build_receipt(ReceiptId(id))));
+            source.add_progress(destination.len());
+            place_chunk(data, (chunk_index, None), records.collect(), destination)
+        },
+    )?;
     receipts.tree.commit();
     Ok((receipts.tree, receipts.summaries))
 }
@@ -166,6 +170,7 @@ fn write_snapshot(
         window,
         terms_store,
         missing_chunks: Default::default(),
+        counts: None,
     };
     let ledger = Ledger::from_parts(context, parts, Default::default());
     SnapshotWriter::new(ledger.shared.clone(), ledger.create_view().into(), None, 0)?

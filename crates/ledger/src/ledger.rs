@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, Once, RwLock};
 use vidalia_governance::Governance;
-use vidalia_merkle::join_tasks;
 use vidalia_storage::TermsStore;
 use vidalia_types::{
     Block, BlockDigest, BlockHash, BlockRecord, ChainPosition, Checkpoint, CountsCommitment,
@@ -23,9 +22,6 @@ use crate::{
     views::{SnapshotView, StateView},
     window::ResultTree,
 };
-
-/// Fewest receipts that are loaded and indexed on several threads.
-pub(crate) const MIN_PARALLEL_RECEIPTS: usize = 1 << 21;
 
 /// The state after the last executed block.
 pub struct Ledger {
@@ -60,14 +56,16 @@ impl Ledger {
             window,
             terms_store,
             missing_chunks,
+            counts,
         } = parts;
         tables.rules = *system.governance.state.get_rules();
-        let receipts = &tables.receipts;
-        let (counts, ()) = join_tasks(
-            receipts.get_record_count() >= MIN_PARALLEL_RECEIPTS,
-            || build_counts_tree(summary.accounts.size as usize, receipts),
-            || tables.site_index.update(receipts, &tables.summaries),
-        );
+        tables
+            .site_index
+            .update(&tables.receipts, &tables.summaries);
+        let (counts, pending_counts) = counts.unwrap_or_else(|| {
+            let tree = build_counts_tree(summary.accounts.size as usize, &tables.receipts);
+            (tree, PendingCounts::default())
+        });
         let ledger = Self {
             summary,
             shared: Arc::new(SharedState {
@@ -92,7 +90,7 @@ impl Ledger {
             working_governance: Governance::clone(&system.governance.state),
             system,
             counts_view: None,
-            pending_counts: PendingCounts::default(),
+            pending_counts,
             terms_store,
             origin,
         };
@@ -181,7 +179,7 @@ impl Ledger {
         let mut window = self.shared.window.write();
         let frontier =
             is_frontier_height(block.height).then(|| self.system.blocks.get_roots().to_vec());
-        let mut inner_requests = Vec::new();
+        let (mut inner_requests, savepoint) = (Vec::new(), tables.receipts.create_savepoint());
         let execution = Execution {
             block,
             tables: &mut tables,
@@ -209,7 +207,7 @@ impl Ledger {
         (self.system).finish_block(block, &record, &mut self.working_governance);
         (self.shared.signer_keys.write()).apply_changes(block.height, &tables.accounts);
         tables.receipts.sort_changes();
-        self.pending_counts.update(&tables.receipts);
+        self.pending_counts.update(&tables.receipts, savepoint);
         tables.record_changes(block);
         self.terms_store.append(&tables.commit())?;
         self.system.table = tables.extensions.table.get_view().clone();

@@ -11,6 +11,7 @@ use vidalia_types::{
 };
 
 use crate::{
+    counts::{CountsTree, PendingCounts},
     system_table::SystemView,
     tables::Tables,
     window::{ResultWindow, hash_block_record},
@@ -24,6 +25,8 @@ pub(crate) struct StateParts {
     pub(crate) terms_store: TermsStore,
     /// The pruned chunks of receipts that have no file.
     pub(crate) missing_chunks: BTreeSet<usize>,
+    /// The counts at the start of the last period and their changes since, if the log has led to them.
+    pub(crate) counts: Option<(CountsTree, PendingCounts)>,
 }
 
 impl StateParts {

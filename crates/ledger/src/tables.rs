@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use vidalia_merkle::{LogTree, RecordTree, hash_leaves};
+use vidalia_merkle::{LogTree, RecordTree, hash_leaves, join_tasks};
 use vidalia_types::{
     Account, AccountId, Genesis, LEDGER_ACCOUNT, Outcome, Parameters, PublicKey, Receipt,
     ReceiptId, Rules, Site, SiteId, Terms, encode, limits::MAX_SITES,
@@ -20,6 +20,9 @@ use crate::{
     sites::SiteTree,
     splits::SplitIndex,
 };
+
+/// Fewest receipts that are loaded and indexed on several threads.
+pub(crate) const MIN_PARALLEL_RECEIPTS: usize = 1 << 21;
 
 /// Returns the bound of the sum of all receipt quotas.
 pub fn get_receipt_capacity(parameters: &Parameters) -> u64 {
@@ -55,7 +58,7 @@ pub(crate) struct Tables {
 }
 
 impl Tables {
-    /// Returns tables whose `site_index` is still empty, because their content may be unverified.
+    /// Indexes `receipts`, which may be unverified.
     pub(crate) fn new(
         genesis: Arc<Genesis>,
         terms: LogTree,
@@ -63,10 +66,16 @@ impl Tables {
         accounts: RecordTree<AccountRecord>,
         (receipts, summaries): (ReceiptTree, Summaries),
     ) -> Self {
-        let mut active = ActiveIndex::default();
-        let splits = SplitIndex::from_receipts(&receipts, &summaries, |receipt, is_part| {
-            active.add_receipt(receipt, is_part)
-        });
+        let (mut active, mut site_index) = (ActiveIndex::default(), SiteIndex::default());
+        let (splits, ()) = join_tasks(
+            receipts.get_record_count() >= MIN_PARALLEL_RECEIPTS,
+            || {
+                SplitIndex::from_receipts(&receipts, &summaries, |receipt, is_part| {
+                    active.add_receipt(receipt, is_part)
+                })
+            },
+            || site_index.update(&receipts, &summaries),
+        );
         Self {
             rules: genesis.get_initial_rules(),
             extensions: Extensions::new(genesis.compute_registry_id()),
@@ -80,7 +89,7 @@ impl Tables {
             terms,
             new_terms: Vec::new(),
             active,
-            site_index: SiteIndex::default(),
+            site_index,
             holdings: Holdings::default(),
             recent_changes: RecentChanges::default(),
             changes: ChangeLog::default(),

@@ -12,7 +12,7 @@ use vidalia_types::{
     limits::{FORMAT_VERSION, MAX_BATCH_BYTES, MAX_EXPIRY_MS},
 };
 
-use crate::{records::ResultRecord, seen_ids::SeenIds};
+use crate::{execution::PREFETCH_REQUESTS, records::ResultRecord, seen_ids::SeenIds};
 
 /// The lowest stored level of a results tree.
 const BASE_LEVEL: u32 = 3;
@@ -242,7 +242,11 @@ impl ResultWindow {
         let Some(results) = results else {
             return self.recent.earlier.push(hash_block_record(&digest.record));
         };
+        let mut later_records = results.records.iter().skip(PREFETCH_REQUESTS);
         for (record, sequence) in results.records.iter().zip(self.pending_sequence..) {
+            if let Some(later) = later_records.next() {
+                self.prefetch_request(&later.get_request_id(), later.get_expiry_ms());
+            }
             self.index_result(record, sequence, digest.record.timestamp_ms);
         }
         self.finish_block(digest, results);

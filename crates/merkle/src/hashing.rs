@@ -3,6 +3,7 @@
 
 use commonware_cryptography::{Hasher, Sha256};
 use commonware_parallel::Sequential;
+use prefetch_index::prefetch_index;
 use vidalia_types::{Hash, TreeHead, hash_parts};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -19,9 +20,10 @@ pub trait Record: FromBytes + IntoBytes + Immutable + Copy + Send + Sync {
 
 /// An input of SHA-256.
 pub trait Message: AsRef<[u8]> + Sync + Sized {
-    /// Returns the hash of each of `messages`, if this type has a quicker way than the library.
-    fn try_hash_batch(_messages: &[Self]) -> Option<Vec<Hash>> {
-        None
+    /// Appends the hash of each of `messages` to `hashes` and returns true, if this type has a
+    /// quicker way than the library.
+    fn try_hash_batch(_messages: &[Self], _hashes: &mut Vec<Hash>) -> bool {
+        false
     }
 }
 
@@ -31,38 +33,40 @@ impl Message for &[u8] {}
 
 impl<const LENGTH: usize> Message for [u8; LENGTH] {
     #[cfg(target_arch = "x86_64")]
-    fn try_hash_batch(messages: &[Self]) -> Option<Vec<Hash>> {
-        crate::sha256::try_hash_messages(messages)
+    fn try_hash_batch(messages: &[Self], hashes: &mut Vec<Hash>) -> bool {
+        crate::sha256::try_hash_messages(messages, hashes)
+    }
+}
+
+/// Appends the SHA-256 hash of each of `messages` to `hashes`.
+pub(crate) fn append_hashes<M: Message>(messages: &[M], hashes: &mut Vec<Hash>) {
+    if !M::try_hash_batch(messages, hashes) {
+        let digests = Sha256::hash_many(messages, &Sequential);
+        hashes.extend(digests.into_iter().map(|digest| Hash(digest.0)));
     }
 }
 
 /// Returns the SHA-256 hash of each of `messages`.
 pub(crate) fn hash_messages<M: Message>(messages: &[M]) -> impl Iterator<Item = Hash> {
-    let hashes = M::try_hash_batch(messages).unwrap_or_else(|| {
-        let digests = Sha256::hash_many(messages, &Sequential);
-        digests.into_iter().map(|digest| Hash(digest.0)).collect()
-    });
+    let mut hashes = Vec::with_capacity(messages.len());
+    append_hashes(messages, &mut hashes);
     hashes.into_iter()
 }
 
-/// Returns the message whose hash is the parent of `left` and `right`.
-#[inline]
-pub(crate) fn build_node_message(left: &[u8; 32], right: &[u8; 32]) -> [u8; 65] {
-    let mut message = [1; 65];
-    message[1..33].copy_from_slice(left);
-    message[33..].copy_from_slice(right);
-    message
-}
+/// The message whose hash is a parent, before its children replace all but the first byte.
+pub(crate) const NODE_MESSAGE: [u8; 65] = [1; 65];
 
 /// Returns the leaf hashes of `records`, the first of which is at `first_index`.
 pub fn hash_records<R: Record>(first_index: usize, records: &[R]) -> Vec<Hash> {
     let mut hashes = Vec::with_capacity(records.len());
     let mut messages = Vec::with_capacity(BATCH_LENGTH.min(records.len()));
     for batch in records.chunks(BATCH_LENGTH) {
-        let indexed = batch.iter().zip(first_index + hashes.len()..);
         messages.clear();
-        messages.extend(indexed.map(|(record, index)| record.build_leaf_message(index)));
-        hashes.extend(hash_messages(&messages));
+        messages.extend((batch.iter().zip(hashes.len()..)).map(|(record, offset)| {
+            prefetch_index(records, offset + BATCH_LENGTH);
+            record.build_leaf_message(first_index + offset)
+        }));
+        append_hashes(&messages, &mut hashes);
     }
     hashes
 }
@@ -82,7 +86,7 @@ pub fn hash_leaves<L: AsRef<[u8]>>(leaves: impl IntoIterator<Item = L>) -> Vec<H
             spans.push(start..bytes.len());
         }
         let messages: Vec<&[u8]> = spans.into_iter().map(|span| &bytes[span]).collect();
-        hashes.extend(hash_messages(&messages));
+        append_hashes(&messages, &mut hashes);
     }
     hashes
 }
@@ -91,11 +95,13 @@ pub fn hash_leaves<L: AsRef<[u8]>>(leaves: impl IntoIterator<Item = L>) -> Vec<H
 fn hash_parents(nodes: &[Hash]) -> Vec<Hash> {
     let (pairs, unpaired) = nodes.as_chunks::<2>();
     let mut parents = Vec::with_capacity(nodes.len().div_ceil(2));
-    let mut messages = Vec::with_capacity(BATCH_LENGTH.min(pairs.len()));
+    let mut messages = vec![NODE_MESSAGE; BATCH_LENGTH.min(pairs.len())];
     for batch in pairs.chunks(BATCH_LENGTH) {
-        messages.clear();
-        messages.extend((batch.iter()).map(|[left, right]| build_node_message(&left.0, &right.0)));
-        parents.extend(hash_messages(&messages));
+        for ([left, right], message) in batch.iter().zip(&mut messages) {
+            message[1..33].copy_from_slice(&left.0);
+            message[33..].copy_from_slice(&right.0);
+        }
+        append_hashes(&messages[..batch.len()], &mut parents);
     }
     parents.extend_from_slice(unpaired);
     parents

@@ -3,6 +3,7 @@
 use std::ops::{Deref, DerefMut, Range};
 
 use memmap2::{Advice, MmapMut, MmapOptions, RemapOptions, UncheckedAdvice};
+use rustix::mm::madvise;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
@@ -64,10 +65,45 @@ impl<T: FromBytes + IntoBytes + Immutable + Copy> LargeArray<T> {
         }
     }
 
+    /// Returns the memory of the items in `range`, unless the array is on the heap.
+    pub(crate) fn find_addresses(&self, range: Range<usize>) -> Option<AddressRange> {
+        let Range { start, end } = self[range].as_ptr_range();
+        matches!(self.backing, Backing::Mapped { .. })
+            .then(|| AddressRange(start.addr()..end.addr()))
+    }
+
+    /// Removes items or appends zeroed ones.
+    pub(crate) fn resize(&mut self, new_length: usize) {
+        if self.is_empty() {
+            *self = Self::new(new_length, self.max_length);
+        }
+        self.truncate(new_length);
+        (self.len()..new_length).for_each(|_| self.push(T::new_zeroed()));
+    }
+
     pub(crate) fn truncate(&mut self, new_length: usize) {
         match &mut self.backing {
             Backing::Heap(items) => items.truncate(new_length),
             Backing::Mapped { length, .. } => *length = new_length.min(*length),
+        }
+    }
+}
+
+/// A part of the mapping of a [`LargeArray`], which does not borrow it.
+pub(crate) struct AddressRange(Range<usize>);
+
+impl AddressRange {
+    /// Makes the pages resident, from the last to the first, so that it meets a thread that writes
+    /// them in order only once. A refusal costs only speed.
+    #[allow(unsafe_code)]
+    pub(crate) fn prefault_pages(&self) {
+        let start = self.0.start - self.0.start % rustix::param::page_size();
+        // Each call blocks the other threads' changes of mappings.
+        for address in (start..self.0.end).step_by(HUGE_PAGE_BYTES).rev() {
+            let length = HUGE_PAGE_BYTES.min(self.0.end - address);
+            let pointer = std::ptr::without_provenance_mut(address);
+            // SAFETY: this advice changes no byte and no mapping, and fails for an unmapped address.
+            unsafe { madvise(pointer, length, rustix::mm::Advice::LinuxPopulateWrite) }.ok();
         }
     }
 }
@@ -166,6 +202,25 @@ mod tests {
         array.push(8);
         assert!(count_page_faults() - initial_count < 100);
         assert_eq!(array[length - 1..], [7, 8]);
+    }
+
+    #[test]
+    fn prefault_only_the_range_and_keep_its_items() {
+        let length = 1 << 24;
+        let mut array = LargeArray::<u64>::new(length, length);
+        array[1000] = 7;
+        let addresses = array.find_addresses(3..length / 2).unwrap();
+        addresses.prefault_pages();
+        assert_eq!(array[999..1002], [0, 7, 0]);
+        let [prefaulted, other] = [0, length / 2].map(|start| {
+            let initial_count = count_page_faults();
+            array[start..start + length / 2].fill(1);
+            count_page_faults() - initial_count
+        });
+        assert!(
+            prefaulted < 16 && other >= 31,
+            "{prefaulted} and {other} faults"
+        );
     }
 
     #[test]

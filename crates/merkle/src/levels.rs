@@ -7,8 +7,8 @@ use vidalia_types::{Hash, hash_parts};
 
 use crate::{
     CHUNK_LENGTH, hash_groups,
-    hashing::{BATCH_LENGTH, build_node_message, hash_messages},
-    large_array::LargeArray,
+    hashing::{BATCH_LENGTH, NODE_MESSAGE, hash_messages},
+    large_array::{AddressRange, LargeArray},
     sparse::PAGE_LEVEL,
     try_map_tasks,
 };
@@ -19,7 +19,7 @@ const TASK_NODES: usize = 1 << 14;
 /// Number of parents that an update hashes while it prefetches as many more.
 const PARENT_BATCH_LENGTH: usize = 32;
 
-pub(crate) type Level = LargeArray<[u8; 32]>;
+type Level = LargeArray<[u8; 32]>;
 
 /// The levels of a tree from `base_level` to the root.
 pub struct Levels {
@@ -67,24 +67,59 @@ impl Levels {
         max_leaf_count: usize,
         fill_nodes: impl FnOnce(&mut [[u8; 32]]) -> Result<(), E>,
     ) -> Result<Self, E> {
+        let mut tree = Self::allocate(base_level, node_count, max_leaf_count);
+        fill_nodes(tree.resize_base(node_count))?;
+        tree.hash_upper_levels(&[]);
+        Ok(tree)
+    }
+
+    /// Returns zeroed levels above `node_count` base nodes.
+    pub(crate) fn allocate(base_level: u32, node_count: usize, max_leaf_count: usize) -> Self {
         let mut tree = Self {
             base_level,
             max_leaf_count,
             levels: Vec::new(),
         };
-        let mut base = tree.allocate_level(0, node_count);
-        fill_nodes(&mut base)?;
-        tree.replace_base(base, &[]);
-        Ok(tree)
+        tree.resize_base(node_count);
+        tree
     }
 
-    /// Replaces the base level and builds the levels above it. `page_roots` has the nodes of
-    /// `PAGE_LEVEL` for each sparse chunk, which has no lower ones.
-    pub(crate) fn replace_base(&mut self, base: Level, page_roots: &[Option<Vec<Hash>>]) {
-        self.levels = vec![base];
-        while let Some(children) = self.levels.last().filter(|level| level.len() > 1) {
-            let level = self.base_level + self.levels.len() as u32;
-            let mut parents = self.allocate_level(self.levels.len(), children.len().div_ceil(2));
+    /// Sets the lengths of all levels for `node_count` base nodes, and returns those. All nodes have
+    /// arbitrary values until they are written and `hash_upper_levels` is called.
+    pub(crate) fn resize_base(&mut self, node_count: usize) -> &mut [[u8; 32]] {
+        let level_count = node_count.next_power_of_two().ilog2() as usize + 1;
+        self.levels.truncate(level_count);
+        for depth in 0..level_count {
+            let length = node_count.div_ceil(1 << depth);
+            match self.levels.get_mut(depth) {
+                Some(level) => level.resize(length),
+                None => self.levels.push(self.allocate_level(depth, length)),
+            }
+        }
+        &mut self.levels[0]
+    }
+
+    /// Lists the memory of the nodes that a tree stores if it has the dense ranges `leaves`.
+    pub(crate) fn list_addresses(&self, leaves: &[Range<usize>]) -> Vec<AddressRange> {
+        let mut addresses = Vec::new();
+        for (nodes, level) in self.levels.iter().zip(self.base_level..) {
+            match level {
+                ..PAGE_LEVEL => addresses.extend(leaves.iter().filter_map(|leaves| {
+                    nodes.find_addresses(leaves.start >> level..leaves.end >> level)
+                })),
+                _ => addresses.extend(nodes.find_addresses(0..nodes.len())),
+            }
+        }
+        addresses
+    }
+
+    /// Computes the levels above the base level. `page_roots` has the nodes of `PAGE_LEVEL` for each
+    /// sparse chunk, which has no lower ones.
+    pub(crate) fn hash_upper_levels(&mut self, page_roots: &[Option<Vec<Hash>>]) {
+        for depth in 1..self.levels.len() {
+            let level = self.base_level + depth as u32;
+            let (lower, upper) = self.levels.split_at_mut(depth);
+            let (children, parents) = (&lower[depth - 1], &mut upper[0]);
             let (task_nodes, page_roots) = match level {
                 ..=PAGE_LEVEL => (CHUNK_LENGTH >> level, page_roots),
                 _ => (TASK_NODES, &[][..]),
@@ -98,7 +133,6 @@ impl Levels {
                 }
                 Ok::<_, Infallible>(())
             });
-            self.levels.push(parents);
         }
     }
 
@@ -112,7 +146,7 @@ impl Levels {
     }
 
     /// Returns `length` zeroed nodes for the level that is `depth` above the base level.
-    pub(crate) fn allocate_level(&self, depth: usize, length: usize) -> Level {
+    fn allocate_level(&self, depth: usize, length: usize) -> Level {
         let level = self.base_level as usize + depth;
         Level::new(length, (self.max_leaf_count >> level) + 1)
     }
@@ -207,7 +241,7 @@ fn update_parents(children: &[[u8; 32]], parents: &mut Level, mut indexes: &[usi
     if let Some(paired_indexes) = indexes.strip_suffix(&[pairs.len()]) {
         (parents[pairs.len()], indexes) = (unpaired[0], paired_indexes);
     }
-    let mut messages = [build_node_message(&[0; 32], &[0; 32]); PARENT_BATCH_LENGTH];
+    let mut messages = [NODE_MESSAGE; PARENT_BATCH_LENGTH];
     for (batch_index, batch) in indexes.chunks(PARENT_BATCH_LENGTH).enumerate() {
         let following = &indexes[batch_index * PARENT_BATCH_LENGTH + batch.len()..];
         for (position, (index, message)) in batch.iter().zip(&mut messages).enumerate() {

@@ -6,7 +6,7 @@ use vidalia_types::Hash;
 
 use crate::{
     Record,
-    hashing::{BATCH_LENGTH, build_node_message, hash_messages},
+    hashing::{BATCH_LENGTH, NODE_MESSAGE, hash_messages},
 };
 
 /// Nodes of one level and their indexes, in ascending order.
@@ -30,7 +30,7 @@ pub(crate) fn hash_parent_nodes(
     mut get_sibling: impl FnMut(usize) -> Option<Hash>,
 ) -> Nodes {
     let mut parents = Vec::with_capacity(nodes.len());
-    let mut messages = vec![build_node_message(&[0; 32], &[0; 32]); nodes.len()];
+    let mut messages = vec![NODE_MESSAGE; nodes.len()];
     let (mut remaining, mut message_count) = (nodes.iter().peekable(), 0);
     while let Some((index, node)) = remaining.next() {
         let sibling = (remaining.next_if(|next| next.0 == index ^ 1))

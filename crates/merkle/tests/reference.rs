@@ -175,7 +175,8 @@ impl PrunedTree {
             assert_eq!(chunk.compute_root(chunk_index), root);
             Ok(Some(chunk))
         };
-        let Ok(mut tree) = RecordTree::fill_chunks(values.len(), 0, read_chunk, Ok);
+        let Ok(mut tree) =
+            RecordTree::fill_chunks((values.len(), 0), |index| index == 1, read_chunk, Ok);
         tree.commit();
         Self {
             tree,
@@ -437,4 +438,22 @@ fn match_reference_in_a_frontier_with_leaves_of_any_length() {
         Some(frontier)
     );
     assert_eq!(Frontier::from_roots(3, hashes[..1].to_vec()), None);
+}
+
+#[test]
+fn hash_records_that_are_appended_before_the_first_commit() {
+    for (filled_count, count) in [(0, 5), (1, 3), (4, 9), (1 << 18, (1 << 18) + 3)] {
+        let values = Vec::from_iter((0..count).map(|index| Value(index as _)));
+        let read_chunk = |chunk_index: usize, records: &mut [Value]| {
+            records.copy_from_slice(&values[chunk_index * CHUNK_LENGTH..][..records.len()]);
+            Ok::<_, Infallible>(None)
+        };
+        let Ok(mut tree) =
+            RecordTree::<Value>::fill_chunks((filled_count, 0), |_| true, read_chunk, Ok);
+        assert_eq!(tree.get_head(), vidalia_merkle::compute_head(Vec::new()));
+        (values[filled_count..].iter()).for_each(|value| tree.push_record(*value));
+        tree.commit();
+        let leaf_hashes = vidalia_merkle::hash_records(0, &values);
+        assert_eq!(tree.get_head(), vidalia_merkle::compute_head(leaf_hashes));
+    }
 }

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use vidalia_merkle::CHUNK_LENGTH;
-use vidalia_types::{ReceiptId, SiteId};
+use vidalia_types::{ReceiptId, SiteId, limits::MAX_SITES};
 
 use crate::{
     records::ReceiptTree,
@@ -58,10 +58,11 @@ impl SiteIndex {
     pub(crate) fn update(&mut self, receipts: &ReceiptTree, summaries: &Summaries) {
         while self.receipt_count < receipts.get_record_count() {
             let chunk_index = self.receipt_count / CHUNK_LENGTH;
-            let end = receipts
-                .get_record_count()
-                .min((chunk_index + 1) * CHUNK_LENGTH);
-            if let Some(summary) = summaries.get(&chunk_index) {
+            let summary = summaries.get(&chunk_index);
+            let unit = summary.map_or(SITE_PAGE_LENGTH, |_| CHUNK_LENGTH);
+            let end =
+                (receipts.get_record_count()).min((self.receipt_count + 1).next_multiple_of(unit));
+            if let Some(summary) = summary {
                 for site in &summary.sites {
                     self.add_pages(
                         SiteId(site.site),
@@ -72,27 +73,49 @@ impl SiteIndex {
                 }
                 for issued_count in &summary.issued_counts {
                     self.terms_counts.push(self.terms_count);
-                    self.terms_count += u32::from(*issued_count);
+                    self.terms_count = self.terms_count.saturating_add((*issued_count).into());
                 }
             } else {
-                receipts.visit_records(self.receipt_count..end, |index, record| {
-                    if index.is_multiple_of(SITE_PAGE_LENGTH) {
-                        self.terms_counts.push(self.terms_count);
-                    }
-                    let receipt = record.to_receipt(ReceiptId(0));
-                    let issued_count = u32::from(receipt.terms_index == self.terms_count);
-                    let page = index % CHUNK_LENGTH / SITE_PAGE_LENGTH;
-                    self.add_pages(receipt.site, chunk_index, 1 << page, issued_count);
-                    self.terms_count += issued_count;
-                });
+                self.add_records(receipts, self.receipt_count..end);
             }
             self.receipt_count = end;
         }
     }
 
+    /// Takes in the receipts in `range`, which lies within one page.
+    fn add_records(&mut self, receipts: &ReceiptTree, range: Range<usize>) {
+        if range.start.is_multiple_of(SITE_PAGE_LENGTH) {
+            self.terms_counts.push(self.terms_count);
+        }
+        let chunk_index = range.start / CHUNK_LENGTH;
+        let page_bit = 1 << (range.start % CHUNK_LENGTH / SITE_PAGE_LENGTH);
+        // The site of the latest run of receipts, and `terms_count` before that run.
+        let (mut run, mut terms_count) = (None, self.terms_count);
+        let mut finish_run = |run, terms_count: u32| {
+            if let Some((site, first_count)) = run {
+                self.add_pages(site, chunk_index, page_bit, terms_count - first_count);
+            }
+        };
+        receipts.visit_records(range, |_, record| {
+            let receipt = record.to_receipt(ReceiptId(0));
+            if run.is_none_or(|(site, _)| site != receipt.site) {
+                finish_run(run.replace((receipt.site, terms_count)), terms_count);
+            }
+            if receipt.terms_index == terms_count {
+                terms_count = terms_count.saturating_add(1);
+            }
+        });
+        finish_run(run, terms_count);
+        self.terms_count = terms_count;
+    }
+
     #[inline]
     fn add_pages(&mut self, site: SiteId, chunk_index: usize, pages: u64, issued_count: u32) {
         if site.0 as usize >= self.sites.len() {
+            // Only a snapshot that will fail its verification has such a site.
+            if site.0 as usize >= MAX_SITES {
+                return;
+            }
             self.sites
                 .resize_with(site.0 as usize + 1, SiteEntries::default);
         }
@@ -105,7 +128,7 @@ impl SiteIndex {
                 pages,
             }),
         }
-        site.next_serial += issued_count;
+        site.next_serial = site.next_serial.saturating_add(issued_count);
     }
 
     /// Returns the number of receipts that all sites issued before the page of receipt `index`.
@@ -126,5 +149,35 @@ impl SiteIndex {
         let entries = &self.sites.get(site.0 as usize)?.entries;
         let start = entries.partition_point(|entry| entry.get_end_id() <= first);
         entries.get(start).copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use vidalia_types::Receipt;
+    use zerocopy::FromZeros;
+
+    use super::*;
+    use crate::records::ReceiptRecord;
+
+    #[test]
+    fn skip_invalid_sites_of_unverified_receipts() {
+        let sites = [1, 1, u32::MAX, 0, MAX_SITES as u32, 1];
+        let Ok(receipts) = ReceiptTree::fill_records(sites.len(), 0, 3, |_, records| {
+            for ((record, site), terms_index) in records.iter_mut().zip(sites).zip(0..) {
+                *record = ReceiptRecord::from_receipt(&Receipt {
+                    site: SiteId(site),
+                    terms_index,
+                    ..ReceiptRecord::new_zeroed().to_receipt(ReceiptId(0))
+                });
+            }
+            Ok::<_, Infallible>(())
+        });
+        let mut index = SiteIndex::default();
+        index.update(&receipts, &Summaries::new());
+        let serials = Vec::from_iter(index.sites.iter().map(|site| site.next_serial));
+        assert_eq!((serials, index.terms_count), (vec![1, 3], 6));
     }
 }

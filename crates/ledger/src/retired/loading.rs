@@ -66,30 +66,36 @@ pub(crate) fn place_chunk(
 }
 
 /// Returns `receipt_count` receipts with address space for `capacity`. `read_chunk` takes the index
-/// of a chunk and its memory, and runs on several threads.
+/// of a chunk and its memory, and runs on several threads. `is_known_dense` takes such an index too.
 pub(crate) fn load_receipts(
     data: &dyn FileSystem,
     (receipt_count, capacity): (usize, usize),
+    is_known_dense: impl Fn(usize) -> bool,
     read_chunk: impl Fn(usize, &mut [ReceiptRecord]) -> LedgerResult<LoadedChunk> + Sync,
 ) -> LedgerResult<Receipts> {
     let (mut summaries, mut issued_count, mut has_new_files) = (Vec::new(), 0u32, false);
-    let tree = ReceiptTree::fill_chunks(receipt_count, capacity, read_chunk, |loaded| {
-        let (chunk, summary) = match loaded {
-            LoadedChunk::Dense { terms_count } => {
-                issued_count = issued_count.max(terms_count);
-                summaries.push(None);
-                return Ok(None);
-            }
-            LoadedChunk::Sparse(chunk, summary) => (chunk, summary),
-            LoadedChunk::Pruned(chunk, records) => {
-                has_new_files = true;
-                (chunk, ChunkSummary::new(&records, issued_count))
-            }
-        };
-        issued_count = issued_count.saturating_add(summary.count_issued_receipts());
-        summaries.push(Some(summary));
-        LedgerResult::Ok(Some(chunk))
-    })?;
+    let tree = ReceiptTree::fill_chunks(
+        (receipt_count, capacity),
+        is_known_dense,
+        read_chunk,
+        |loaded| {
+            let (chunk, summary) = match loaded {
+                LoadedChunk::Dense { terms_count } => {
+                    issued_count = issued_count.max(terms_count);
+                    summaries.push(None);
+                    return Ok(None);
+                }
+                LoadedChunk::Sparse(chunk, summary) => (chunk, summary),
+                LoadedChunk::Pruned(chunk, records) => {
+                    has_new_files = true;
+                    (chunk, ChunkSummary::new(&records, issued_count))
+                }
+            };
+            issued_count = issued_count.saturating_add(summary.count_issued_receipts());
+            summaries.push(Some(summary));
+            LedgerResult::Ok(Some(chunk))
+        },
+    )?;
     if has_new_files {
         data.sync_directory()?;
     }

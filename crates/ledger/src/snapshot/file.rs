@@ -280,6 +280,13 @@ impl SnapshotFile {
         read_receipts(&*self.file, self.find_pieces(id)?, records)
     }
 
+    /// Returns whether the chunk of receipts `id` is not pruned in a file that an operator has
+    /// written from its memory.
+    pub(super) fn is_known_dense(&self, id: &ChunkId) -> bool {
+        let is_dense = |pieces: &Vec<Piece>| !matches!(pieces[0].encoding, Encoding::Sparse(_));
+        self.trailer.is_some() && self.chunks.get(id).is_some_and(is_dense)
+    }
+
     /// Returns whether this file's part of chunk `id` matches its hash.
     pub(super) fn verify_chunk(&self, id: &ChunkId) -> StorageResult<bool> {
         if id.section != Section::Receipts {

@@ -20,12 +20,12 @@ use super::{
 use crate::{
     Ledger, LedgerContext, LedgerError, LedgerResult,
     error::check_snapshot_part,
-    ledger::{MIN_PARALLEL_RECEIPTS, Origin},
+    ledger::Origin,
     records::{AccountRecord, ResultRecord},
     retired::{LoadedChunk, Receipts, load_receipts, place_chunk},
     state::{GovernanceTree, StateParts, SystemState},
     system_table::SystemTable,
-    tables::{Tables, get_account_capacity, get_receipt_capacity},
+    tables::{MIN_PARALLEL_RECEIPTS, Tables, get_account_capacity, get_receipt_capacity},
     terms::{TERMS_GROUP_LEVEL, open_terms_tree},
     window::{MIN_PARALLEL_RESULTS, ResultTree, ResultWindow, is_in_window},
 };
@@ -117,8 +117,6 @@ impl<'a> Loader<'a> {
             tracing::debug!(height = %parts.system.position.height, "applied the log");
         }
         parts.tables.accounts.commit();
-        // At 80 million receipts this saves 0.64 GB, more than the holdings index takes.
-        parts.tables.receipts.halve_level_limit();
         parts.tables.receipts.commit();
         let root = redo.map_or_else(|| summary.compute_root(), |redo| redo.checkpoint.root);
         check_snapshot_part("the content", parts.build_summary().compute_root() == root)?;
@@ -184,6 +182,7 @@ impl<'a> Loader<'a> {
             window,
             terms_store,
             missing_chunks,
+            counts: None,
         })
     }
 
@@ -258,21 +257,28 @@ impl<'a> Loader<'a> {
             self.manifest.list_section(Section::Receipts),
         );
         let count = self.manifest.summary.receipts.size as usize;
-        load_receipts(data, (count, capacity), |index, destination| {
-            let id = &chunks[index];
-            if (index + 1).is_multiple_of(EVICTION_INTERVAL_CHUNKS) {
-                self.file.evict_cached_pages();
-            }
-            if self.file.trailer.is_none() {
-                let records = decode_receipts(id, &self.file.read_chunk(data, id)?);
-                let records = records.ok_or(LedgerError::InvalidSnapshot { part: "a chunk" })?;
-                return place_chunk(data, (index, Some(id.hash)), records, destination);
-            }
-            Ok(match self.file.read_receipts(id, destination)? {
-                Some((chunk, summary)) => LoadedChunk::Sparse(chunk, summary),
-                None => LoadedChunk::from_dense_records(destination),
-            })
-        })
+        let is_known_dense = |index| self.file.is_known_dense(&chunks[index]);
+        load_receipts(
+            data,
+            (count, capacity),
+            is_known_dense,
+            |index, destination| {
+                let id = &chunks[index];
+                if (index + 1).is_multiple_of(EVICTION_INTERVAL_CHUNKS) {
+                    self.file.evict_cached_pages();
+                }
+                if self.file.trailer.is_none() {
+                    let records = decode_receipts(id, &self.file.read_chunk(data, id)?);
+                    let records =
+                        records.ok_or(LedgerError::InvalidSnapshot { part: "a chunk" })?;
+                    return place_chunk(data, (index, Some(id.hash)), records, destination);
+                }
+                Ok(match self.file.read_receipts(id, destination)? {
+                    Some((chunk, summary)) => LoadedChunk::Sparse(chunk, summary),
+                    None => LoadedChunk::from_dense_records(destination),
+                })
+            },
+        )
     }
 
     fn load_window(

@@ -18,7 +18,7 @@ use vidalia_types::{
 
 use crate::{
     LedgerError, LedgerResult,
-    counts::build_counts_tree,
+    counts::{PendingCounts, build_counts_tree},
     error::require,
     execution::PREFETCH_REQUESTS,
     records::ResultRecord,
@@ -149,11 +149,14 @@ impl<'a> Redo<'a> {
             && governance.get_rules().has_version(ProtocolVersion::V2)
         {
             let account_count = tables.accounts.get_records().len();
+            let tree = build_counts_tree(account_count, &tables.receipts);
             system.counts = Some(CountsCommitment {
                 state_root: digest.record.parent_state_root,
-                counts: build_counts_tree(account_count, &tables.receipts).get_head(),
+                counts: tree.get_head(),
             });
+            state.counts = Some((tree, PendingCounts::default()));
         }
+        let savepoint = tables.receipts.create_savepoint();
         // A request with an extension has committed only if the system tree had the counts.
         tables.begin_block(&block, governance, true);
         for (index, effect) in effects.iter().enumerate() {
@@ -181,6 +184,9 @@ impl<'a> Redo<'a> {
                     });
                 }
             }
+        }
+        if let Some((_, pending_counts)) = &mut state.counts {
+            pending_counts.update(&tables.receipts, savepoint);
         }
         system.finish_block(&block, &digest.record, governance);
         (tables.changes).record_block(block.height, tables.receipts.iterate_overwrites());

@@ -12,7 +12,8 @@ use vidalia_types::TreeHead;
 
 use self::commits::RecentCommits;
 use crate::{
-    CHUNK_LENGTH, CHUNK_LEVEL, Levels, Record, SparseChunk, TreeView, hash_groups, hash_records,
+    CHUNK_LENGTH, CHUNK_LEVEL, Levels, Record, SparseChunk, TreeView, compute_root, hash_groups,
+    hash_records,
     hashing::hash_messages,
     large_array::LargeArray,
     levels::store_hashes,
@@ -27,10 +28,29 @@ use crate::{
 /// See `journal/decisions/state-tree.md`.
 const MAX_BASE_NODES: usize = 24 << 20;
 const CACHE_LINE_BYTES: usize = 64;
+/// Number of records whose leaf hashes stay in the L2 cache.
+const SLICE_LENGTH: usize = 1 << 11;
 
 /// Returns the lowest level that a tree with `size` records in dense chunks stores.
 fn choose_base_level(size: usize, max_base_nodes: usize) -> u32 {
     ((1..MIN_PAGE_LEVEL).find(|level| size >> level <= max_base_nodes)).unwrap_or(MIN_PAGE_LEVEL)
+}
+
+/// Writes the `nodes` of `level` above `records`, which are the chunk `chunk_index`.
+fn hash_dense_chunk<R: Record>(
+    chunk_index: usize,
+    records: &[R],
+    level: u32,
+    nodes: &mut [[u8; 32]],
+) {
+    let slices = (records.chunks(SLICE_LENGTH)).zip(nodes.chunks_mut(SLICE_LENGTH >> level));
+    let first_indexes = (chunk_index << CHUNK_LEVEL..).step_by(SLICE_LENGTH);
+    for ((records, nodes), first_index) in slices.zip(first_indexes) {
+        store_hashes(
+            nodes,
+            &hash_groups(hash_records(first_index, records), level),
+        );
+    }
 }
 
 /// A point within the uncommitted changes of a [`RecordTree`].
@@ -187,7 +207,10 @@ impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
     /// Returns the head as of the last commit.
     pub fn get_head(&self) -> TreeHead {
         TreeHead {
-            root: self.levels.get_root(),
+            root: match self.committed_count {
+                0 => compute_root(Vec::new()),
+                _ => self.levels.get_root(),
+            },
             size: self.committed_count as u64,
         }
     }
@@ -241,11 +264,25 @@ impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
     /// Iterates in ascending order over the indexes that changed since the last commit, each with
     /// its committed record; `None` for an appended one.
     pub fn iterate_changes(&self) -> impl Iterator<Item = (usize, Option<&R>)> {
-        let overwritten = (sort_first_entries(&self.journal)
-            .map(|position| &self.journal[position]))
-        .map(|(index, previous)| (*index as usize, Some(previous)))
-        .take_while(|(index, _)| *index < self.committed_count);
-        overwritten.chain((self.committed_count..self.records.len()).map(|index| (index, None)))
+        self.iterate_changes_since(Savepoint {
+            journal_length: 0,
+            record_count: self.committed_count,
+        })
+    }
+
+    /// Like `iterate_changes`, with the records as they were at `savepoint`.
+    pub fn iterate_changes_since(
+        &self,
+        savepoint: Savepoint,
+    ) -> impl Iterator<Item = (usize, Option<&R>)> {
+        let (journal, count) = (
+            &self.journal[savepoint.journal_length..],
+            savepoint.record_count,
+        );
+        let overwritten = (sort_first_entries(journal).map(|position| &journal[position]))
+            .map(|(index, previous)| (*index as usize, Some(previous)))
+            .take_while(move |(index, _)| *index < count);
+        overwritten.chain((count..self.records.len()).map(|index| (index, None)))
     }
 
     /// Rehashes the groups that changed since the last commit, and their ancestors.
@@ -266,18 +303,17 @@ impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
     fn hash_all_records(&mut self) {
         let base_level = self.levels.get_base_level();
         let node_count = self.records.len().div_ceil(1 << base_level);
-        let mut base = self.levels.allocate_level(0, node_count);
+        let base = self.levels.resize_base(node_count);
         let tasks =
             (self.records.chunks(CHUNK_LENGTH)).zip(base.chunks_mut(CHUNK_LENGTH >> base_level));
         let Ok(page_roots) = try_map_tasks(tasks, |chunk_index, (records, nodes)| {
-            let chunk = self.find_sparse_chunk(chunk_index << CHUNK_LEVEL);
+            let chunk = (self.sparse_chunks.get(chunk_index)).and_then(Option::as_deref);
             if chunk.is_none() {
-                let leaf_hashes = hash_records(chunk_index << CHUNK_LEVEL, records);
-                store_hashes(nodes, &hash_groups(leaf_hashes, base_level));
+                hash_dense_chunk(chunk_index, records, base_level, nodes);
             }
             Ok::<_, Infallible>(chunk.map(|chunk| chunk.hash_pages(chunk_index)))
         });
-        self.levels.replace_base(base, &page_roots);
+        self.levels.hash_upper_levels(&page_roots);
         self.release_sparse_memory();
     }
 
@@ -301,6 +337,7 @@ impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
 
     /// Halves the memory that the levels may use. A tree above the new limit frees its lowest level,
     /// and then recomputes twice as many leaves for each change.
+    /// At 80 million receipts this saves 0.64 GB, more than the holdings index takes.
     pub fn halve_level_limit(&mut self) {
         self.max_base_nodes /= 2;
         self.free_excess_levels();

@@ -1,11 +1,13 @@
 //! Building a [`RecordTree`] with sparse chunks, and pruning its chunks.
 
+use std::ops::Range;
+
 use vidalia_types::Hash;
 
-use super::RecordTree;
+use super::{RecordTree, choose_base_level};
 use crate::{
-    CHUNK_LENGTH, CHUNK_LEVEL, PAGE_LENGTH, Record, SparseChunk,
-    large_array::LargeArray,
+    CHUNK_LENGTH, CHUNK_LEVEL, Levels, PAGE_LENGTH, Record, SparseChunk, join_tasks,
+    large_array::{AddressRange, LargeArray},
     sparse::PAGE_LEVEL,
     subtree::{Nodes, hash_indexed_records, hash_parent_nodes},
     try_pipeline_tasks,
@@ -15,42 +17,74 @@ use crate::{
 /// Fewest chunks that are read on several threads.
 const MIN_PARALLEL_CHUNKS: usize = 64;
 
+/// Lists the indexes, below `record_count`, of each run of chunks that `is_included` accepts.
+fn list_chunk_ranges(
+    record_count: usize,
+    is_included: impl Fn(usize) -> bool,
+) -> Vec<Range<usize>> {
+    let mut ranges: Vec<Range<usize>> = Vec::new();
+    let starts = (0..record_count).step_by(CHUNK_LENGTH);
+    for start in starts.filter(|start| is_included(start >> CHUNK_LEVEL)) {
+        let previous = ranges.pop_if(|previous| previous.end == start);
+        ranges.push(
+            previous.map_or(start, |range| range.start)..record_count.min(start + CHUNK_LENGTH),
+        );
+    }
+    ranges
+}
+
 impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
     /// Like `fill_records`, with sparse chunks. `read_chunk(i, records)` may run in parallel, and
     /// either fills `records` or leaves them untouched. `finish_chunk` gets its results in order,
-    /// and returns a sparse chunk in the second case.
+    /// and returns a sparse chunk in the second case. The tree starts after `halve_level_limit`.
+    ///
+    /// The memory of the chunks that `is_known_dense` accepts, and of the levels, becomes resident at
+    /// once. A virtual machine returns the previous process's memory to its host within seconds, and
+    /// a page fault then takes 30 times as long (`journal/decisions/restart.md`).
     pub fn fill_chunks<T: Send, E: Send>(
-        record_count: usize,
-        max_record_count: usize,
+        (record_count, max_record_count): (usize, usize),
+        is_known_dense: impl Fn(usize) -> bool,
         read_chunk: impl Fn(usize, &mut [R]) -> Result<T, E> + Sync,
         mut finish_chunk: impl FnMut(T) -> Result<Option<Box<SparseChunk<R>>>, E> + Send,
     ) -> Result<Self, E> {
-        let (mut records, mut sparse_chunks) =
-            (LargeArray::new(record_count, max_record_count), Vec::new());
-        try_pipeline_tasks(
-            record_count >= MIN_PARALLEL_CHUNKS * CHUNK_LENGTH,
-            records.chunks_mut(CHUNK_LENGTH).enumerate(),
-            |(chunk_index, records)| read_chunk(chunk_index, records),
-            |result| finish_chunk(result).map(|chunk| sparse_chunks.push(chunk)),
-        )?;
-        while sparse_chunks.pop_if(|chunk| chunk.is_none()).is_some() {}
+        let dense_ranges = list_chunk_ranges(record_count, is_known_dense);
+        let records = LargeArray::new(record_count, max_record_count);
         let mut tree = Self::from_records(records, max_record_count);
-        tree.sparse_count = sparse_chunks.iter().flatten().count();
-        tree.sparse_chunks = sparse_chunks;
+        tree.halve_level_limit();
+        let dense_count = dense_ranges.iter().map(Range::len).sum();
+        let level = choose_base_level(dense_count, tree.max_base_nodes);
+        tree.levels = Levels::allocate(level, record_count.div_ceil(1 << level), max_record_count);
+        let mut addresses = tree.levels.list_addresses(&dense_ranges);
+        let dense_ranges = dense_ranges.into_iter().rev();
+        addresses.extend(dense_ranges.filter_map(|range| tree.records.find_addresses(range)));
+
+        let is_parallel = record_count >= MIN_PARALLEL_CHUNKS * CHUNK_LENGTH;
+        let (records, sparse_chunks) = (&mut tree.records, &mut tree.sparse_chunks);
+        let ((), result) = join_tasks(
+            is_parallel,
+            || addresses.iter().for_each(AddressRange::prefault_pages),
+            || {
+                try_pipeline_tasks(
+                    is_parallel,
+                    records.chunks_mut(CHUNK_LENGTH).enumerate(),
+                    |(chunk_index, records)| read_chunk(chunk_index, records),
+                    |result| finish_chunk(result).map(|chunk| sparse_chunks.push(chunk)),
+                )
+            },
+        );
+        result?;
+        while sparse_chunks.pop_if(|chunk| chunk.is_none()).is_some() {}
+        tree.sparse_count = tree.sparse_chunks.iter().flatten().count();
         Ok(tree)
     }
 
     /// Frees the dense memory of all sparse chunks. Call it from time to time: where a huge page has
     /// dense chunks too, the kernel slowly makes all of it resident again.
     pub fn release_sparse_memory(&mut self) {
-        let mut start = 0;
-        for run in (self.sparse_chunks).chunk_by(|left, right| left.is_some() == right.is_some()) {
-            let end = start + run.len() * CHUNK_LENGTH;
-            if run[0].is_some() {
-                self.records.release_memory(start..end);
-                self.levels.release_nodes(0..PAGE_LEVEL, start..end);
-            }
-            start = end;
+        let end = self.sparse_chunks.len() * CHUNK_LENGTH;
+        for range in list_chunk_ranges(end, |index| self.sparse_chunks[index].is_some()) {
+            self.records.release_memory(range.clone());
+            self.levels.release_nodes(0..PAGE_LEVEL, range);
         }
     }
 

@@ -30,7 +30,10 @@ fn load_words<const LENGTH: usize, const OFFSET: usize>(message: &[u8; LENGTH]) 
     let (indexes, padding) = const { plan_load(LENGTH, OFFSET) };
     let bytes = message[OFFSET.min(LENGTH.saturating_sub(16))..].first_chunk::<16>();
     let bytes = transmute!(*bytes.expect("16 bytes remain"));
-    _mm_or_si128(_mm_shuffle_epi8(bytes, transmute!(indexes)), transmute!(padding))
+    _mm_or_si128(
+        _mm_shuffle_epi8(bytes, transmute!(indexes)),
+        transmute!(padding),
+    )
 }
 
 #[inline]
@@ -98,7 +101,10 @@ fn hash_lanes<const LENGTH: usize, const LANE_COUNT: usize>(
 
 /// Appends the hash of each of `messages` to `hashes`.
 #[target_feature(enable = "sha,avx2")]
-pub(super) fn hash_messages<const LENGTH: usize>(messages: &[[u8; LENGTH]], hashes: &mut Vec<Hash>) {
+pub(super) fn hash_messages<const LENGTH: usize>(
+    messages: &[[u8; LENGTH]],
+    hashes: &mut Vec<Hash>,
+) {
     let (groups, rest) = messages.as_chunks::<MAX_LANE_COUNT>();
     for group in groups {
         hash_lanes(group, hashes);

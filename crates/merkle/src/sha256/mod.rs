@@ -59,28 +59,28 @@ const fn plan_load(length: usize, offset: usize) -> ([u8; 16], [u8; 16]) {
     (indexes, padding)
 }
 
-/// Returns the hash of each of `messages`, or `None` if the processor lacks the SHA extensions or a
-/// message does not have 16 to 119 bytes.
+/// Appends the hash of each of `messages` to `hashes`. Returns false instead if the processor lacks
+/// the SHA extensions or a message does not have 16 to 119 bytes.
 #[allow(unsafe_code)]
 pub(crate) fn try_hash_messages<const LENGTH: usize>(
     mut messages: &[[u8; LENGTH]],
-) -> Option<Vec<Hash>> {
+    hashes: &mut Vec<Hash>,
+) -> bool {
     let is_supported = (16..=2 * BLOCK_BYTES - MIN_PADDING_BYTES).contains(&LENGTH)
         && is_x86_feature_detected!("sha")
         && is_x86_feature_detected!("avx2");
     if !is_supported {
-        return None;
+        return false;
     }
-    let mut hashes = Vec::with_capacity(messages.len());
     if is_x86_feature_detected!("avx512bw") {
         let groups;
         (groups, messages) = messages.as_chunks();
         // SAFETY: the processor has the feature that the function enables.
-        unsafe { transposed::hash_groups(groups, &mut hashes) };
+        unsafe { transposed::hash_groups(groups, hashes) };
     }
     // SAFETY: the processor has both features that the function enables.
-    unsafe { interleaved::hash_messages(messages, &mut hashes) };
-    Some(hashes)
+    unsafe { interleaved::hash_messages(messages, hashes) };
+    true
 }
 
 #[cfg(test)]
@@ -100,8 +100,9 @@ mod tests {
             let expected = messages[..count]
                 .iter()
                 .map(|message| hash_parts(&[message]));
+            let mut hashes = Vec::new();
             assert_eq!(
-                try_hash_messages(&messages[..count]),
+                try_hash_messages(&messages[..count], &mut hashes).then_some(hashes),
                 has_instructions.then(|| expected.collect()),
                 "{count} messages of {LENGTH} bytes"
             );
@@ -114,7 +115,7 @@ mod tests {
             ($($length:literal)*) => {$(check_length::<$length>();)*};
         }
         check_lengths!(16 17 41 47 48 53 55 56 63 64 65 66 68 69 112 119);
-        assert_eq!(try_hash_messages(&[[0; 15]]), None);
-        assert_eq!(try_hash_messages(&[[0; 120]]), None);
+        assert!(!try_hash_messages(&[[0; 15]], &mut Vec::new()));
+        assert!(!try_hash_messages(&[[0; 120]], &mut Vec::new()));
     }
 }

@@ -167,7 +167,10 @@ pub(super) fn hash_groups<const LENGTH: usize>(
         let halves: [[[[u8; 16]; 4]; 4]; 2] = transmute!(halves);
         hashes.extend((0..LANE_COUNT).map(|lane| {
             let (quarter, row) = (lane / 4, lane % 4);
-            Hash(transmute!([halves[0][row][quarter], halves[1][row][quarter]]))
+            Hash(transmute!([
+                halves[0][row][quarter],
+                halves[1][row][quarter]
+            ]))
         }));
     }
 }
