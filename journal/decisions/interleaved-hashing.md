@@ -4,7 +4,7 @@
 message at a time, after copying it into a padded buffer. Each `sha256rnds2` waits 4 cycles for the previous one, although Zen 3 can start
 one every 2 cycles. The roofline is therefore 64 cycles for a block, or about 20 ns on this machine.
 
-The library's kernel for pairs takes only 64 or 72 bytes, and our nodes have 65. `sha_lanes.rs` pads in registers and interleaves messages.
+The library's kernel for pairs takes only 64 or 72 bytes, and our nodes have 65. `sha256/interleaved.rs` pads in registers and interleaves messages.
 
 | ns for one message, best of 200 | Receipt, 1 block | Node, 2 blocks |
 |---|---|---|
