@@ -14,6 +14,8 @@ use super::{
 use crate::Violation;
 
 const RETRY_AFTER_MS: u64 = 1_000;
+/// After this time from its expiry, a write stands for a lookup of its result.
+const EXPIRY_GRACE_MS: u64 = 2_000;
 
 impl Cluster<'_> {
     /// Returns the index of a new client that knows `machines`.
@@ -72,9 +74,11 @@ impl Cluster<'_> {
             return;
         };
         let client = &mut self.writes.clients[write.client];
-        let (operators, wake_at_ms) = write
-            .attempts
-            .poll_calls(&mut client.pool, self.queue.now_ms);
+        let (now_ms, expiry_ms) = (self.queue.now_ms, write.request.expires_at_ms);
+        let (operators, wake_at_ms) = match now_ms < expiry_ms + EXPIRY_GRACE_MS {
+            true => (write.attempts).poll_calls_before(&mut client.pool, now_ms, expiry_ms),
+            false => write.attempts.poll_calls(&mut client.pool, now_ms),
+        };
         write.next_poll_ms = wake_at_ms.max(self.queue.now_ms + 1);
         self.queue
             .schedule_event(write.next_poll_ms, Event::Write(WriteEvent::Poll(key)));
