@@ -1,16 +1,25 @@
-"""Codecs, derived from annotations, that validate a JSON value and produce its Borsh encoding."""
+"""Codecs, derived from annotations, that validate a JSON value and produce its Borsh encoding.
+
+The methods for columns process one field of many values in the loops of built-in functions, which
+is several times as fast as a call for each value.
+"""
 
 import functools
 import re
 import typing
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
+from itertools import repeat
+from operator import attrgetter, itemgetter
 from typing import Annotated, Any, Literal, NoReturn, Protocol, TypeAlias, TypeVar, cast
 
 from vidalia.errors import VerifyError
 from vidalia.json_text import parse_json
 
 T = TypeVar("T")
+
+_MIN_COLUMN_LENGTH = 4
 
 JsonInput: TypeAlias = str | bytes | Mapping[str, object]
 """JSON text, its UTF-8 bytes, or an already parsed object."""
@@ -22,6 +31,13 @@ class Codec(Protocol):
 
     def encode_value(self, value: Any) -> bytes:  # noqa: ANN401
         """Returns the encoding of a value that `parse_value` can return."""
+
+    def parse_column(self, values: Sequence[Any]) -> Sequence[object]:
+        """Like `parse_value` for each of `values`, with an error that names no path."""
+        return list(map(self.parse_value, values, repeat("")))
+
+    def encode_column(self, values: Sequence[Any]) -> Iterable[bytes]:
+        return map(self.encode_value, values)
 
 
 def raise_malformed(path: str, expected: str) -> NoReturn:
@@ -38,7 +54,7 @@ def _encode_length(length: int) -> bytes:
 
 
 @dataclass(frozen=True)
-class IntegerCodec:
+class IntegerCodec(Codec):
     byte_count: int
 
     def parse_value(self, value: object, path: str) -> int:
@@ -49,9 +65,18 @@ class IntegerCodec:
     def encode_value(self, value: int) -> bytes:
         return value.to_bytes(self.byte_count, "little")
 
+    def parse_column(self, values: Sequence[Any]) -> Sequence[object]:
+        if set(map(type, values)) != {int}:
+            return super().parse_column(values)
+        super().parse_column([min(values), max(values)])
+        return values
+
+    def encode_column(self, values: Sequence[int]) -> Iterable[bytes]:
+        return [value.to_bytes(self.byte_count, "little") for value in values]
+
 
 @dataclass(frozen=True)
-class HexCodec:
+class HexCodec(Codec):
     """A byte string in lowercase hex. Without `byte_count` it has a length prefix."""
 
     byte_count: int | None = None
@@ -68,8 +93,16 @@ class HexCodec:
     def encode_value(self, value: bytes) -> bytes:
         return _encode_length(len(value)) + value if self.byte_count is None else value
 
+    def parse_column(self, values: Sequence[Any]) -> Sequence[object]:
+        with suppress(TypeError, ValueError):
+            column = list(map(bytes.fromhex, values))
+            has_length = self.byte_count is None or set(map(len, column)) == {self.byte_count}
+            if has_length and list(map(bytes.hex, column)) == values:
+                return column
+        return super().parse_column(values)
 
-class BooleanCodec:
+
+class BooleanCodec(Codec):
     def parse_value(self, value: object, path: str) -> bool:
         return value if isinstance(value, bool) else raise_malformed(path, "true or false")
 
@@ -77,7 +110,7 @@ class BooleanCodec:
         return bytes([value])
 
 
-class TextCodec:
+class TextCodec(Codec):
     def parse_value(self, value: object, path: str) -> str:
         if not isinstance(value, str) or re.search(r"[\ud800-\udfff]", value):
             raise_malformed(path, "a Unicode string")
@@ -88,7 +121,7 @@ class TextCodec:
 
 
 @dataclass(frozen=True)
-class EnumCodec:
+class EnumCodec(Codec):
     names: tuple[str, ...]
 
     def parse_value(self, value: object, path: str) -> object:
@@ -99,9 +132,12 @@ class EnumCodec:
     def encode_value(self, value: str) -> bytes:
         return bytes([self.names.index(value)])
 
+    def encode_column(self, values: Sequence[str]) -> Iterable[bytes]:
+        return map({name: self.encode_value(name) for name in self.names}.__getitem__, values)
+
 
 @dataclass(frozen=True)
-class OptionCodec:
+class OptionCodec(Codec):
     codec: Codec
 
     def parse_value(self, value: object, path: str) -> object:
@@ -112,12 +148,15 @@ class OptionCodec:
 
 
 @dataclass(frozen=True)
-class ListCodec:
+class ListCodec(Codec):
     codec: Codec
 
     def parse_value(self, value: object, path: str) -> tuple[object, ...]:
         if not isinstance(value, list):
             raise_malformed(path, "an array")
+        if len(value) >= _MIN_COLUMN_LENGTH:
+            with suppress(VerifyError):
+                return tuple(self.codec.parse_column(value))
         return tuple(
             self.codec.parse_value(item, f"{path}[{index}]") for index, item in enumerate(value)
         )
@@ -126,7 +165,7 @@ class ListCodec:
         return _encode_length(len(value)) + b"".join(map(self.codec.encode_value, value))
 
 
-class StructCodec:
+class StructCodec(Codec):
     """An object with exactly the fields of a dataclass, encoded in their order."""
 
     def __init__(self, struct_type: type) -> None:
@@ -144,6 +183,23 @@ class StructCodec:
     def encode_value(self, value: object) -> bytes:
         codecs = self._codecs.items()
         return b"".join([codec.encode_value(getattr(value, name)) for name, codec in codecs])
+
+    def parse_column(self, values: Sequence[Any]) -> Sequence[object]:
+        if set(map(type, values)) == {dict} and set(map(len, values)) == {len(self._codecs)}:
+            with suppress(KeyError):
+                columns = [
+                    codec.parse_column(list(map(itemgetter(name), values)))
+                    for name, codec in self._codecs.items()
+                ]
+                return list(map(self._struct_type, *columns))
+        return super().parse_column(values)
+
+    def encode_column(self, values: Sequence[object]) -> Iterable[bytes]:
+        columns = [
+            codec.encode_column(list(map(attrgetter(name), values)))
+            for name, codec in self._codecs.items()
+        ]
+        return map(b"".join, zip(*columns, strict=True))
 
 
 @functools.cache
@@ -169,6 +225,11 @@ def parse_struct(struct_type: type[T], document: object, path: str) -> T:
 
 def encode_struct(value: object) -> bytes:
     return derive_codec(cast(object, type(value))).encode_value(value)
+
+
+def encode_structs(values: Sequence[object]) -> list[bytes]:
+    """Returns the encoding of each of `values`, which have one type."""
+    return list(derive_codec(cast(object, type(values[0]))).encode_column(values)) if values else []
 
 
 U32_CODEC = IntegerCodec(4)

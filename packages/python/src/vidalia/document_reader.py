@@ -6,8 +6,16 @@ from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Se
 from contextlib import closing
 from dataclasses import dataclass, replace
 from functools import partial
+from typing import cast
 
-from vidalia.codec import HASH_CODEC, U64_CODEC, parse_struct, raise_malformed, require_object
+from vidalia.codec import (
+    HASH_CODEC,
+    U64_CODEC,
+    ListCodec,
+    parse_struct,
+    raise_malformed,
+    require_object,
+)
 from vidalia.errors import RefusedError, UnavailableError, VerifyError, check_equal
 from vidalia.formats import AccountProof
 from vidalia.freshness import FreshReader, ProofRoute
@@ -49,7 +57,7 @@ class _Listing:
     """A page of the ids of an account, with the proof of their number."""
 
     counts: CountsProof
-    ids: list[int]
+    ids: Sequence[int]
     max_count: int
     """The most ids that all pages can have."""
 
@@ -68,11 +76,9 @@ class _MirrorSchedule:
         return not self._is_behind
 
 
-def _parse_listed_ids(values: object, cursor: int) -> list[int]:
+def _parse_listed_ids(values: object, cursor: int) -> Sequence[int]:
     """Returns the ids of the page of a listing from `cursor`."""
-    if not isinstance(values, list):
-        raise_malformed("receipts", "an array")
-    ids = [U64_CODEC.parse_value(value, "receipt") for value in values]
+    ids = cast(Sequence[int], ListCodec(U64_CODEC).parse_value(values, "receipts"))
     check_ascending([cursor - 1, *ids])
     if len(ids) > _MAX_PAGE_IDS:
         raise_malformed("receipts", f"at most {_MAX_PAGE_IDS} ids")

@@ -12,6 +12,7 @@ from vidalia.codec import (
     Boolean,
     Bytes32,
     ByteString,
+    Codec,
     HexCodec,
     Text,
     raise_malformed,
@@ -46,7 +47,7 @@ BlsSignature: TypeAlias = Annotated[bytes, HexCodec(48)]
 MerklePath: TypeAlias = tuple[Bytes32, ...]
 
 
-class _PledgeeCodec:
+class _PledgeeCodec(Codec):
     """An optional account in 4 bytes. The reserved id would be a second spelling of null."""
 
     def parse_value(self, value: object, path: str) -> int | None:

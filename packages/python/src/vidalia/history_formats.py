@@ -13,6 +13,7 @@ from vidalia.codec import (
     Boolean,
     Bytes32,
     ByteString,
+    Codec,
     ListCodec,
     derive_codec,
     raise_malformed,
@@ -38,7 +39,7 @@ MAX_PROOF_RECEIPTS = 256
 """Most receipts that one call proves."""
 
 
-class UnionCodec:
+class UnionCodec(Codec):
     """An object with exactly one of the fields `annotations`, encoded after its index."""
 
     def __init__(self, **annotations: object) -> None:

@@ -3,9 +3,10 @@
 from collections.abc import Iterable
 from dataclasses import dataclass
 from itertools import pairwise
+from operator import attrgetter
 
 from vidalia.block_proof import BlockProof
-from vidalia.codec import U32_CODEC, encode_struct, raise_malformed
+from vidalia.codec import U32_CODEC, encode_structs, raise_malformed
 from vidalia.errors import VerifyError, check_equal
 from vidalia.expectation import OMITTED, Expectation, check_accounts
 from vidalia.formats import Receipt, Site, Terms
@@ -108,8 +109,8 @@ def check_pages(proof: BatchProof | BlockProof) -> None:
             ("terms", "terms_index", page.terms_nodes),
             ("sites", "site", page.site_nodes),
         ]:
-            indexes = sorted({getattr(receipt, index_field) for receipt in page.receipts})
-            leaves = [encode_struct(leaf) for leaf in getattr(page, tree)]
+            indexes = sorted(set(map(attrgetter(index_field), page.receipts)))
+            leaves = encode_structs(getattr(page, tree))
             if not verify_multiproof(leaves, indexes, getattr(proof.state, tree), nodes):
                 message = f"the nodes do not prove the {tree} from index {min(indexes, default=0)}"
                 raise VerifyError("invalid_path", message)
