@@ -45,7 +45,7 @@ pub use certificate::verify_certificate;
 pub use chain::{CommittedBlock, VotedBlock};
 pub use context::{Action, LocalOperator};
 pub use engine::{Consensus, ConsensusStatus, EpochStart, LaneClosure};
-pub use lanes::{VerifiedBatches, sign_batch};
+pub use lanes::{LaneOutcome, VerifiedBatches, sign_batch};
 pub use limits::{ChainLimits, MAX_UNEXECUTED_BLOCKS, compute_batch_limit, compute_request_weight};
 pub use message::*;
 pub use progress::Progress;

@@ -5,7 +5,8 @@ mod tests;
 
 use std::{collections::VecDeque, sync::Arc};
 
-use vidalia_ledger::{Ledger, LedgerResult};
+use vidalia_consensus::LaneOutcome;
+use vidalia_ledger::{Ledger, LedgerReader, LedgerResult};
 use vidalia_storage::{LogReader, ignore_corruption};
 use vidalia_types::{
     Block, BlockHash, ExecutionRecord, Height, Job, OperatorId, ParsedBatch, Period, Queue,
@@ -31,6 +32,8 @@ pub(crate) enum Event {
     /// The view of periods that `try_start_job` has reported exists.
     ViewCreated(SealedPeriods),
     Executed(Box<ExecutionRecord>),
+    /// The lane and the outcome of each batch that has been executed after the replay.
+    BatchesExecuted(Vec<(OperatorId, LaneOutcome)>),
     /// The block at this height ends the epoch although no switch is ready, so no honest quorum
     /// has certified it. It is not executed.
     InvalidFinalBlock(Height),
@@ -159,8 +162,8 @@ impl Executor {
         let blocks: Vec<_> = self.queue.drain(..count).collect();
         let (admission, own_lane) = self.admission.clone();
         Some(Job::new(Queue::Execute, "execute_blocks", move || {
-            let events = execute_blocks(&mut ledger, &blocks, &reads)?;
-            let reader = ledger.get_reader();
+            let mut events = execute_blocks(&mut ledger, &blocks, &reads)?;
+            let (reader, mut lane_outcomes) = (ledger.get_reader(), Vec::new());
             for (block, event) in blocks.iter().zip(&events) {
                 if let Event::Executed(record) = event {
                     let timestamp_ms = record.digest.record.timestamp_ms;
@@ -171,8 +174,10 @@ impl Executor {
                         &record.outcomes,
                         |id| reader.has_committed(id),
                     );
+                    lane_outcomes.extend(iterate_lane_outcomes(block, record, &reader));
                 }
             }
+            events.insert(0, Event::BatchesExecuted(lane_outcomes));
             Ok(Execution { ledger, events })
         }))
     }
@@ -184,6 +189,20 @@ impl Executor {
         self.is_creating_view = false;
         (self.ledger.insert(ledger), events)
     }
+}
+
+fn iterate_lane_outcomes(
+    block: &CompleteBlock,
+    record: &ExecutionRecord,
+    reader: &LedgerReader,
+) -> impl Iterator<Item = (OperatorId, LaneOutcome)> {
+    let mut outcomes = &record.outcomes[..];
+    block.batches.iter().map(move |batch| {
+        let batch_outcomes = outcomes.split_off(..batch.get_request_count());
+        let batch_outcomes = batch_outcomes.expect("each request has an entry");
+        let outcome = LaneOutcome::from_batch(batch, batch_outcomes, |id| reader.has_committed(id));
+        (batch.get_batch().header.lane, outcome)
+    })
 }
 
 /// Returns the event of each of `blocks`, and then `ReadsPinned` if reads were due before one.

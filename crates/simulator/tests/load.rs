@@ -123,6 +123,15 @@ fn spend_little_on_copies_of_requests() {
 }
 
 #[test]
+fn spend_little_on_a_flood_of_failing_requests() {
+    let runs = Runs::run_case("flood", |_| ());
+    runs.assert_proof_latency(MAX_PROOF_MS);
+    // 30,000 are honest. The flood adds about 4,500 with one batch at a time, and 13,000 without a limit.
+    let rate = runs.compute_max(|report| report.compute_committed_rate(6_000, LOAD_MS));
+    assert!(rate <= 36_000, "{rate} results a second");
+}
+
+#[test]
 fn replace_slow_leader_and_spend_little_on_slow_operators() {
     let runs = Runs::run_case("slow", |_| ());
     runs.assert_proof_latency(MAX_DEGRADED_PROOF_MS);

@@ -5,6 +5,7 @@
 //! | The rate of the own link | `UplinkController` | own batches and responses |
 //! | The rate of a quorum, and the duration of rounds | `Capacity` | the window and the backlog, in `LaneLimits` |
 //! | The own execution | `ExecutionDelay` | the window, which closes, and the own clients |
+//! | The failed requests of each lane | `Debt` | that lane's part of the window |
 //! | The rate of checkpoints | `CheckpointPacer` | blocks |
 //!
 //! A request passes three queues: the backlog of its owner (`OwnLane`), the verification by each
@@ -14,7 +15,7 @@
 use vidalia_types::{Height, Now, OperatorId};
 
 use super::Consensus;
-use crate::lanes::OwnLane;
+use crate::lanes::{LaneOutcome, OwnLane};
 
 /// Why another operator would commit a request sooner than the own lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -79,6 +80,16 @@ impl Consensus {
     /// Returns one lane's equal share of the ordering rate.
     pub fn get_lane_bytes_per_second(&self) -> u64 {
         self.context.limits.share_bytes_per_second
+    }
+
+    /// Records the `outcomes` of executed batches, each with the owner of its lane.
+    pub fn record_lane_outcomes(&mut self, now: Now, outcomes: &[(OperatorId, LaneOutcome)]) {
+        for (owner, outcome) in outcomes {
+            if let Some(lane) = self.context.committee.find_index(*owner) {
+                let debt = &mut self.lanes.lanes[lane].debt;
+                debt.record_outcome(&self.context, now.monotonic_ms, *outcome);
+            }
+        }
     }
 
     /// Returns whether the link has room for a response to `peer`, which need not be a member.

@@ -2,6 +2,7 @@
 
 mod backlog;
 mod capacity;
+mod debt;
 mod neighbors;
 mod own;
 mod recent;
@@ -12,7 +13,7 @@ mod store;
 mod verdict;
 mod verification;
 
-pub use self::verdict::VerifiedBatches;
+pub use self::{debt::LaneOutcome, verdict::VerifiedBatches};
 pub(crate) use capacity::Capacity;
 pub(crate) use own::OwnLane;
 pub use own::sign_batch;

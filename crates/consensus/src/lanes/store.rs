@@ -11,6 +11,7 @@ use std::{
 
 use vidalia_types::{BATCH_NAMESPACE, BatchDigest, BatchHeader, ChainPosition, ParsedBatch};
 
+use super::debt::Debt;
 use crate::{
     ForkEvidence,
     context::Context,
@@ -64,6 +65,7 @@ pub(crate) struct Lane {
     fork_evidence: Option<ForkEvidence>,
     /// The recent sequences for which evidence was accepted.
     forked_sequences: BTreeSet<u64>,
+    pub debt: Debt,
 }
 
 impl Lane {
@@ -250,7 +252,8 @@ impl Lanes {
     }
 
     /// Returns the bytes by which `lane` may grow after `added_bytes` more in it and in all lanes:
-    /// up to `quota_bytes`, or until the lanes that are not forked use half of the window.
+    /// up to `quota_bytes`, or until the lanes that are not forked use half of the window. A lane with an
+    /// excessive `Debt` has room for one batch.
     ///
     /// A closed window still admits a batch now and then. Otherwise a leader could hide an omission
     /// by keeping execution busy.
@@ -268,6 +271,9 @@ impl Lanes {
             let commit_ms = lane.find_commit_ms(lane.committed_sequence);
             let is_starved = commit_ms.is_none_or(|ms| now_ms >= ms + context.timing.starvation_ms);
             return usize::from(lane_bytes == 0 && is_starved);
+        }
+        if lane.debt.is_excessive(now_ms) {
+            return usize::from(lane_bytes == 0);
         }
         let idle_bytes = usize::from(!lane.is_forked(now_ms)) * context.limits.window_bytes / 2;
         idle_bytes

@@ -542,3 +542,45 @@ fn leave_the_window_of_a_forked_lane_to_busy_ones() {
     harness.deliver_message(1, Body::Batch(build_batch(1, 1, &build_request(1, 0))));
     assert_eq!(harness.read_held_sequences(), [0, 5, 5, 0]);
 }
+
+/// An equal share is 139,000 bytes a second, so time alone repays 17,375.
+#[test]
+fn verify_one_batch_at_a_time_while_most_requests_of_a_lane_fail() {
+    for (failed_bytes, succeeded_bytes, pause_ms, expected_count) in [
+        (130_000, 0, 0, 5),
+        (200_000, 0, 0, 1),
+        (200_000, 100_000, 0, 5),
+        (200_000, 0, 4_000, 5),
+        (1 << 30, 0, 7_000, 1),
+        (1 << 30, 0, 8_000, 5),
+    ] {
+        let mut harness = Harness::start_with_rate(3, RATE);
+        let outcome = LaneOutcome {
+            succeeded_bytes,
+            failed_bytes,
+        };
+        (harness.consensus).record_lane_outcomes(harness.now, &[(OperatorId(1), outcome)]);
+        harness.advance_time(pause_ms);
+        for sequence in 1..=20 {
+            harness.deliver_message(1, Body::Batch(build_large_batch(1, sequence)));
+        }
+        assert_eq!(
+            harness.read_held_sequences()[1],
+            expected_count,
+            "{outcome:?} and a pause of {pause_ms} ms"
+        );
+    }
+}
+
+#[test]
+fn count_a_copy_of_a_successful_request_as_no_failure() {
+    let batch = ParsedBatch::parse(&REGISTRY_ID, build_batch(1, 1, &build_request(0, 0))).unwrap();
+    for (outcome, has_committed, expected_bytes) in [
+        (Some(Outcome::Committed), true, (139, 0)),
+        (None, true, (0, 0)),
+        (None, false, (0, 139)),
+    ] {
+        let sums = LaneOutcome::from_batch(&batch, &[outcome], |_| has_committed);
+        assert_eq!((sums.succeeded_bytes, sums.failed_bytes), expected_bytes);
+    }
+}

@@ -106,6 +106,8 @@ impl Running {
                     }
                     host.log.append_record(Record::Executed(*record));
                 }
+                Event::BatchesExecuted(outcomes) => (self.consensus.iter_mut())
+                    .for_each(|consensus| consensus.record_lane_outcomes(now, &outcomes)),
                 Event::InvalidFinalBlock(height) => {
                     tracing::error!(%height, "a certified block ends the epoch although no switch is ready; a quorum of its vote keys is compromised");
                     return self.abandon_diverged_state(host, height);
