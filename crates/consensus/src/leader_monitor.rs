@@ -101,6 +101,9 @@ pub(crate) struct LeaderMonitor {
     /// Set from a late first proposal until a fresh commit. The complaints that it has caused
     /// cannot be withdrawn, so they may end the view when nothing is overdue any more.
     was_opening_late: bool,
+    /// When the last complaint of this view about slowness lapses. A slow leader has often met its
+    /// obligation by the time that those complaints end its view, and its successor needs slack all the same.
+    late_until_ms: u64,
     /// The views that have ended since the last fresh commit.
     failed_view_count: u64,
     slow_views: SlowViews,
@@ -121,6 +124,7 @@ impl LeaderMonitor {
             commit_intervals: Durations::default(),
             is_proposal_awaited: false,
             was_opening_late: false,
+            late_until_ms: 0,
             failed_view_count: 0,
             slow_views: SlowViews::default(),
             slow_view_count: 0,
@@ -207,7 +211,10 @@ impl LeaderMonitor {
     }
 
     /// Records that `obligation` is overdue.
-    pub fn record_overdue(&mut self, obligation: Obligation) {
+    pub fn record_overdue(&mut self, now_ms: u64, obligation: Obligation) {
+        if obligation.depends_on_network() {
+            self.late_until_ms = now_ms + self.timing.complaint_lifetime_ms;
+        }
         self.was_opening_late |= obligation == Obligation::OpenView;
     }
 
@@ -270,8 +277,9 @@ impl LeaderMonitor {
         } else {
             self.was_opening_late
         };
+        let was_late = observed.now_ms < std::mem::take(&mut self.late_until_ms);
         // Before the first commit, views time out because members are still starting.
-        if has_failed && self.commit_intervals.find_percentile_ms(0).is_some() {
+        if (has_failed || was_late) && self.commit_intervals.find_percentile_ms(0).is_some() {
             self.slow_views.record_failure(observed.now_ms);
         }
         if has_failed {

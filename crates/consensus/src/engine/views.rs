@@ -181,7 +181,7 @@ impl Consensus {
         let notice_ms = deadline_ms.saturating_sub(self.context.timing.notice_lead_ms);
         match [notice_ms, deadline_ms].into_iter().find(|ms| *ms > now_ms) {
             Some(next_ms) => self.next_tick_ms = self.next_tick_ms.min(next_ms),
-            None => self.monitor.record_overdue(obligation),
+            None => self.monitor.record_overdue(now_ms, obligation),
         }
         let reason = self.is_voting().then_some((obligation, deadline_ms));
         self.pacemaker

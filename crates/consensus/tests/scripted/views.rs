@@ -76,26 +76,46 @@ fn complain_about_leader_that_is_barely_on_time() {
     }
 }
 
+/// Replaces a leader that has kept `first_intervals_ms` between its blocks. Returns whether its successor
+/// gets a complaint for slow rounds that follow `quick_count` quick ones.
+fn has_complained_about_slow_successor(first_intervals_ms: &[u64], quick_count: usize) -> bool {
+    let mut harness = Harness::start_fresh(3);
+    let mut block = harness.extend_chain(None, 3, 10);
+    for interval_ms in first_intervals_ms {
+        block = harness.extend_chain(Some(block), 1, *interval_ms);
+    }
+    (0..3).for_each(|operator| deliver_complaint(&mut harness, operator, 0));
+    let intervals_ms = std::iter::repeat_n(100, 3 + quick_count).chain([400; 6]);
+    harness.has_complained();
+    for (index, interval_ms) in (1..).zip(intervals_ms) {
+        block = harness.build_block(Some(&block), 1, index);
+        harness.deliver_block(&block, (index == 1).then(|| build_opening(1)));
+        harness.advance_time(interval_ms);
+    }
+    harness.has_complained()
+}
+
 #[test]
 fn give_slack_for_30_seconds_after_a_leader_was_replaced_for_slowness() {
     for (first_interval_ms, quick_count, expected_complaint) in
         [(400, 0, false), (100, 0, true), (400, 300, true)]
     {
-        let mut harness = Harness::start_fresh(3);
-        let mut block = harness.extend_chain(None, 3, 10);
-        block = harness.extend_chain(Some(block), 10, first_interval_ms);
-        (0..3).for_each(|operator| deliver_complaint(&mut harness, operator, 0));
-        let intervals_ms = std::iter::repeat_n(100, 3 + quick_count).chain([400; 6]);
-        harness.has_complained();
-        for (index, interval_ms) in (1..).zip(intervals_ms) {
-            block = harness.build_block(Some(&block), 1, index);
-            harness.deliver_block(&block, (index == 1).then(|| build_opening(1)));
-            harness.advance_time(interval_ms);
-        }
         assert_eq!(
-            harness.has_complained(),
+            has_complained_about_slow_successor(&[first_interval_ms; 10], quick_count),
             expected_complaint,
             "{first_interval_ms}, {quick_count}"
+        );
+    }
+}
+
+#[test]
+fn give_slack_although_the_replaced_leader_has_just_recovered() {
+    for (recovered_count, expected_complaint) in [(20, false), (40, true)] {
+        let intervals_ms = [vec![400; 10], vec![100; recovered_count]].concat();
+        assert_eq!(
+            has_complained_about_slow_successor(&intervals_ms, 0),
+            expected_complaint,
+            "{recovered_count} quick rounds"
         );
     }
 }
