@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use vidalia_types::{
     ChainPosition, Now, Period,
-    limits::{MAX_BACKLOG_PERIODS, PERIOD_MS},
+    limits::{MAX_BACKLOG_PERIODS, MAX_CHECKPOINT_LAG_MS, PERIOD_MS},
 };
 
 use crate::{context::Context, lanes::Lanes};
@@ -29,8 +29,10 @@ const LIMIT_LIFETIME_MS: u64 = 5 * PERIOD_MS;
 const MAX_WAIT_MS: u64 = 5 * PERIOD_MS;
 /// The least target of a leader, which otherwise is two leader timeouts.
 const MIN_TARGET_MS: u64 = PERIOD_MS * 3 / 5;
-/// The least target of a leader under latency. It leaves a second to close a period.
-const LATENCY_TARGET_MS: u64 = PERIOD_MS;
+/// The bounds of a leader's target under latency. A longer wait makes every period late.
+const LATENCY_TARGET_MS: (u64, u64) = (PERIOD_MS, MAX_CHECKPOINT_LAG_MS);
+/// Within those bounds, the target exceeds the latency by this, which covers its variation.
+const LATENCY_MARGIN_MS: u64 = PERIOD_MS / 4;
 /// Two long waits show latency if they differ by less than this, although the signed rate has fallen to
 /// that percentage. A queue would have shrunk by twice as much.
 const LATENCY_EVIDENCE: (u64, u64) = (PERIOD_MS / 10, 80);
@@ -70,8 +72,9 @@ pub(crate) struct CheckpointPacer {
     limited_until_ms: u64,
     /// The highest signed rate with a long wait since the last time without a limit.
     peak_rate: u64,
-    /// Until when the waits count as latency.
+    /// Until when the waits count as latency, and the target until then.
     latency_until_ms: u64,
+    latency_target_ms: u64,
     /// For each `Role`, the committed bytes beyond its limit, as of `updated_ms`.
     excess_bytes: [u64; 2],
     updated_ms: u64,
@@ -83,7 +86,7 @@ impl CheckpointPacer {
     /// Returns the wait that `role` aims for.
     fn compute_target_ms(&self, context: &Context, now_ms: u64, role: Role) -> u64 {
         let base_ms = compute_base_target_ms(context);
-        let latency_ms = u64::from(now_ms < self.latency_until_ms) * LATENCY_TARGET_MS;
+        let latency_ms = u64::from(now_ms < self.latency_until_ms) * self.latency_target_ms;
         base_ms.max(latency_ms) + role as u64 * base_ms / 3
     }
 
@@ -164,18 +167,18 @@ impl CheckpointPacer {
     /// Looks for latency in a checkpoint with `wait_ms` and the signed `rate`. It counts as long as waits
     /// stay above half the base target.
     fn update_latency(&mut self, context: &Context, now_ms: u64, wait_ms: u64, rate: u64) {
-        let base_ms = compute_base_target_ms(context);
-        if now_ms < self.latency_until_ms {
-            if wait_ms > base_ms / 2 {
-                self.latency_until_ms = now_ms + LIMIT_LIFETIME_MS;
-            }
-        } else if wait_ms > base_ms {
+        if now_ms < self.latency_until_ms && wait_ms > compute_base_target_ms(context) / 2 {
+            self.latency_until_ms = now_ms + LIMIT_LIFETIME_MS;
+        }
+        if wait_ms > self.compute_target_ms(context, now_ms, Role::Leader) {
             self.peak_rate = self.peak_rate.max(rate);
             let (max_difference_ms, max_percent) = LATENCY_EVIDENCE;
             if wait_ms.abs_diff(self.last_wait_ms) < max_difference_ms
                 && rate * 100 < self.peak_rate * max_percent
             {
                 self.latency_until_ms = now_ms + LIMIT_LIFETIME_MS;
+                self.latency_target_ms =
+                    (wait_ms + LATENCY_MARGIN_MS).clamp(LATENCY_TARGET_MS.0, LATENCY_TARGET_MS.1);
                 (self.limited_until_ms, self.peak_rate) = (0, 0);
             }
         } else if now_ms >= self.limited_until_ms {

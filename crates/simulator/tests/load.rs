@@ -239,13 +239,9 @@ fn keep_the_rate_with_a_slow_disk_while_faulty_voters_withhold_their_shares() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: late shares lower the ordering rate")]
 fn keep_the_rate_while_needed_shares_are_two_seconds_late() {
     let rate = measure_rate_with_slow_disk(1_100);
-    assert!(
-        rate >= 27_000,
-        "known issue: late shares lower the ordering rate to {rate} requests a second"
-    );
+    assert!(rate >= 27_000, "{rate} requests a second");
 }
 
 #[test]
