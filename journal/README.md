@@ -53,6 +53,7 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [Commits faster than the slowest needed signer](decisions/outrunning-the-slowest-member.md)
 - [Signed answers and version ages in the packages](decisions/packages-signed-answers.md)
 - [Parallel CI, and one build for all mutations](decisions/parallel-ci.md)
+- [Pauses of needed machines, and lanes whose requests fail](decisions/pauses-and-failing-lanes.md)
 - [Resources that many faulty peers use together](decisions/peer-resources.md)
 - [Portfolio counts](decisions/portfolio-counts.md)
 - [Protocol versions](decisions/protocol-versions.md)

@@ -101,3 +101,5 @@ On the real processes, one run each, with the checkpoint's lag at an honest oper
 | 400 ms | 1.0 to 1.8 s | falls to 1,000 to 2,500 | about 2,800 |
 | 500 ms | 1.2 to 2.2 s | about 1,100 | about 2,800 |
 | 600 ms (four runs after the change) | 1.5 to 2.7 s | about 700 | about 600 |
+
+The target now [follows the wait](pauses-and-failing-lanes.md#changes), up to 3 s.
