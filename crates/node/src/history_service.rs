@@ -2,7 +2,10 @@
 
 use std::{
     io,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread,
     time::Duration,
 };
@@ -31,6 +34,9 @@ const MAX_ADDRESS_QUERIES: usize = 2 * QUERY_THREAD_COUNT;
 /// A typical query costs as much as this many proofs. Low priority limits the rest of a long one.
 const QUERY_COST: usize = 8;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+/// The longest pause of the index on a saturated operator, and the interval at which its end is checked.
+const MAX_DEFERRAL: Duration = Duration::from_secs(30);
+const DEFERRAL_STEP: Duration = Duration::from_millis(100);
 const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// How long, and at what interval, a query is repeated while the index is behind or a file is
@@ -66,6 +72,8 @@ pub struct HistoryService {
     start_signal: StartSignal,
     frontend: Frontend,
     index: Option<Arc<HistoryIndex>>,
+    /// Set by each query of the index, which ends a deferral.
+    has_query: Arc<AtomicBool>,
     threads: ThreadPool,
     disk_accesses: AccessMonitor,
     permits: FairSemaphore,
@@ -103,13 +111,16 @@ impl HistoryService {
         let index = (settings.max_bytes > 0)
             .then(|| HistoryIndex::open(frontend.get_log(), directory, settings).map(Arc::new));
         let index = index.transpose().map_err(io::Error::other)?;
-        let maintained = index.clone();
+        let has_query = Arc::<AtomicBool>::default();
+        let (maintained, query_flag, core) = (index.clone(), has_query.clone(), frontend.clone());
         let disk_accesses = AccessMonitor::default();
         let (index_accesses, query_accesses) = (disk_accesses.clone(), disk_accesses.clone());
         let start_signal = spawn_indexer("index", config, move || {
             index_accesses.register_thread();
             if let Some(index) = maintained {
-                maintain_index(&index);
+                maintain_index(&index, || {
+                    !query_flag.swap(false, Relaxed) && core.is_saturated()
+                });
             }
         })?;
         let threads = ThreadPoolBuilder::new()
@@ -125,6 +136,7 @@ impl HistoryService {
             start_signal,
             frontend,
             index,
+            has_query,
             threads,
             disk_accesses,
             permits: FairSemaphore::new(MAX_QUERIES, MAX_ADDRESS_QUERIES),
@@ -133,6 +145,7 @@ impl HistoryService {
 
     pub fn get_index(&self) -> ApiResult<Arc<HistoryIndex>> {
         self.start_signal.set(()).ok();
+        self.has_query.store(true, Relaxed);
         (self.index.clone()).ok_or_else(|| {
             ApiError::new(
                 ErrorCode::Disabled,
@@ -210,12 +223,24 @@ fn run_on_log<T>(
     })
 }
 
-/// The index is derived data, so its errors never end the process.
-fn maintain_index(index: &HistoryIndex) {
+/// Sleeps while `should_defer` returns true, for at most about `max_duration`.
+fn defer_maintenance(max_duration: Duration, should_defer: impl Fn() -> bool) {
+    let deadline = std::time::Instant::now() + max_duration;
+    while should_defer() && std::time::Instant::now() < deadline {
+        thread::sleep(DEFERRAL_STEP);
+    }
+}
+
+/// The index is derived data, so its errors never end the process. Only a current index pauses for
+/// `should_defer`, which bounds how far it falls behind.
+fn maintain_index(index: &HistoryIndex, should_defer: impl Fn() -> bool) {
     loop {
         match index.run_maintenance() {
             Ok(false) => {}
-            Ok(true) => thread::sleep(MAINTENANCE_INTERVAL),
+            Ok(true) => {
+                thread::sleep(MAINTENANCE_INTERVAL);
+                defer_maintenance(MAX_DEFERRAL, &should_defer);
+            }
             Err(error) => {
                 tracing::warn!(%error, "cannot update the history index");
                 thread::sleep(RETRY_INTERVAL);

@@ -116,6 +116,7 @@ pub struct Frontend {
     published: Arc<RwLock<Published>>,
     has_corruption: Arc<AtomicBool>,
     is_lagging: Arc<AtomicBool>,
+    is_saturated: Arc<AtomicBool>,
     clock_origin: Arc<RwLock<ClockOrigin>>,
     pub(crate) admission: Arc<Admission>,
     pub(crate) block_reads: Arc<BlockReads>,
@@ -129,6 +130,7 @@ impl Frontend {
             published: Arc::default(),
             has_corruption: Arc::default(),
             is_lagging: Arc::default(),
+            is_saturated: Arc::default(),
             clock_origin: Arc::default(),
             admission: Arc::new(Admission::new(registry_id, secret_seed)),
             block_reads: Arc::default(),
@@ -321,6 +323,15 @@ impl Frontend {
         self.is_lagging.store(is_lagging, Relaxed);
     }
 
+    /// Returns whether consensus has recently lacked CPU or disk time, so that other work should wait.
+    pub fn is_saturated(&self) -> bool {
+        self.is_saturated.load(Relaxed)
+    }
+
+    pub(crate) fn publish_saturation(&self, is_saturated: bool) {
+        self.is_saturated.store(is_saturated, Relaxed);
+    }
+
     /// Sets `Restriction::ReadsStalled` until the result is dropped.
     pub fn record_stalled_read(&self) -> Arc<()> {
         self.published.read().stalled_reads.clone()
@@ -458,6 +469,7 @@ impl Frontend {
         (published.ledger, published.blocks) = (None, BTreeMap::new());
         published.execution_times.clear();
         self.publish_lag(false);
+        self.publish_saturation(false);
         self.block_reads.signed_height.store(0, Relaxed);
     }
 

@@ -38,6 +38,11 @@ impl Consensus {
         self.shedding.is_lagging
     }
 
+    /// Returns whether work waits for this operator's processors or disk.
+    pub fn is_saturated(&self) -> bool {
+        self.capacity.is_saturated
+    }
+
     /// Returns the bytes of requests that the own lane can admit now.
     pub fn compute_admission_budget(&self, now: Now) -> usize {
         let now_ms = now.monotonic_ms;

@@ -1,4 +1,4 @@
-//! History queries that do not return.
+//! History queries that do not return, and pauses of the index.
 
 use rustix::fs::{CWD, Mode, mkfifoat};
 use tokio::time::timeout;
@@ -53,4 +53,14 @@ async fn keep_waiting_for_a_long_query_that_waits_for_no_disk() {
     assert!(timeout(Duration::from_secs(600), query).await.is_err());
     assert!(!is_stall_reported(&service));
     is_released.set(true).unwrap();
+}
+
+#[test]
+fn defer_maintenance_until_the_condition_or_the_limit_ends() {
+    let check_count = std::cell::Cell::new(0);
+    let count_check = || check_count.replace(check_count.get() + 1);
+    defer_maintenance(MAX_DEFERRAL, || count_check() < 2);
+    assert_eq!(check_count.replace(0), 3);
+    defer_maintenance(2 * DEFERRAL_STEP, || count_check() < 50);
+    assert!(check_count.get() <= 3, "{check_count:?} checks");
 }

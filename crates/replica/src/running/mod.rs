@@ -41,6 +41,9 @@ use crate::{
     old_statements::BacklogScan, versions::VersionExchange,
 };
 
+/// How long a saturation counts after its end. Queues build up and drain several times a second.
+const SATURATION_HOLD_MS: u64 = 1_000;
+
 /// Why the ledger must be replaced by a snapshot from the peers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Rebuild {
@@ -380,6 +383,7 @@ impl Running {
         self.publish_checkpoints(host);
         self.poll_backlog(host, now);
         self.poll_statement_loads(host, now);
+        self.update_saturation(host, now);
         self.poll_snapshot(host, now);
         self.update_introduction(host, now);
         self.poll_repair(host, now);
@@ -393,6 +397,13 @@ impl Running {
             consensus.get_lane_bytes_per_second(),
         );
         Some(consensus.get_deadline_ms(now))
+    }
+
+    fn update_saturation(&mut self, host: &Host, now: Now) {
+        if self.consensus.as_ref().is_some_and(Consensus::is_saturated) {
+            self.recovery.saturation_end_ms = now.monotonic_ms + SATURATION_HOLD_MS;
+        }
+        (host.frontend).publish_saturation(now.monotonic_ms < self.recovery.saturation_end_ms);
     }
 
     /// Adds the root of the readers' nonces to the batch that this poll cuts.

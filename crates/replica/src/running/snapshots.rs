@@ -11,6 +11,7 @@ use crate::{FatalError, host::Host};
 
 /// A snapshot takes a third of the snapshot interval, and at most this long. A longer time adds to
 /// the replay after a restart, and shortens the time for which peers can fetch the snapshot.
+/// A saturation can add as much again, because a quorum may be waiting for this operator.
 const MAX_SNAPSHOT_DURATION_MS: u64 = 40_000;
 
 /// The first step has a random delay of up to half the snapshot interval, and at most this long.
@@ -26,6 +27,9 @@ impl Running {
         let Some(snapshot) = &mut self.snapshot else {
             return self.try_start_snapshot(host, now);
         };
+        if host.frontend.is_saturated() && snapshot.writer.is_some() {
+            snapshot.defer_steps(now.monotonic_ms);
+        }
         if let Some(writer) = snapshot
             .writer
             .take_if(|_| now.monotonic_ms >= snapshot.next_step_ms)
@@ -47,10 +51,12 @@ impl Running {
             let max_delay_ms = (interval_ms / 2).min(MAX_START_DELAY_MS);
             let delay_ms = host.rng.random_range(0..=max_delay_ms);
             let start_ms = now.monotonic_ms + delay_ms;
+            let duration_ms = (interval_ms / 3).min(MAX_SNAPSHOT_DURATION_MS);
             self.snapshot = Some(PacedSnapshot {
                 writer: None,
                 next_step_ms: start_ms,
-                end_ms: start_ms + (interval_ms / 3).min(MAX_SNAPSHOT_DURATION_MS),
+                end_ms: start_ms + duration_ms,
+                max_deferral_ms: duration_ms,
             });
             // The writer pins the view, which catch-up could otherwise evict during the delay.
             let reader = self.reader.clone();
@@ -94,21 +100,14 @@ impl Running {
         result: LedgerResult<Option<Box<SnapshotWriter>>>,
     ) -> Result<(), FatalError> {
         match (result, self.snapshot.take()) {
-            (
-                Ok(Some(writer)),
-                Some(PacedSnapshot {
-                    next_step_ms,
-                    end_ms,
-                    ..
-                }),
-            ) => {
-                let ready_ms = next_step_ms.max(now.monotonic_ms);
-                let pause_ms = end_ms.saturating_sub(ready_ms)
+            (Ok(Some(writer)), Some(snapshot)) => {
+                let ready_ms = snapshot.next_step_ms.max(now.monotonic_ms);
+                let pause_ms = snapshot.end_ms.saturating_sub(ready_ms)
                     / (writer.get_remaining_step_count() as u64 + 1);
                 self.snapshot = Some(PacedSnapshot {
                     writer: Some(writer),
                     next_step_ms: ready_ms + pause_ms,
-                    end_ms,
+                    ..snapshot
                 });
             }
             (Ok(_), _) => {}
