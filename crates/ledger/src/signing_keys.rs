@@ -50,6 +50,11 @@ impl SigningKeys {
         Some(*replaced.map_or(key, |(_, key)| key))
     }
 
+    /// Starts to load the key of `account` into the processor's cache.
+    pub fn prefetch_key(&self, account: AccountId) {
+        prefetch_index::prefetch_index(&self.keys, account.0 as usize);
+    }
+
     /// Records the block at `height`, which leaves `account_count` accounts and has set `changed_keys`.
     pub fn record_block(
         &mut self,

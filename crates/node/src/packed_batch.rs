@@ -8,8 +8,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_ledger::{KEY_HISTORY_BLOCKS, SigningKeys};
 use vidalia_types::{
-    Batch, BatchHeader, Committee, Height, OperatorId, PublicKey, RawRequest, Signature, Signer,
-    hash_parts, limits::MAX_BATCH_BYTES, split_payload,
+    AccountId, Batch, BatchHeader, Committee, Height, OperatorId, PublicKey, RawRequest, Signature,
+    Signer, hash_parts, limits::MAX_BATCH_BYTES, split_payload,
 };
 
 /// Keys are those of this many blocks before the owner's last one. Receivers that are somewhat behind
@@ -40,11 +40,11 @@ pub enum UnpackingError {
     Mismatch,
 }
 
-/// Returns the signing key, at `height`, of the account that `body` names.
-fn find_signer_key(keys: &SigningKeys, height: Height, mut body: &[u8]) -> Option<PublicKey> {
+/// Returns the account that `body` names as its signer.
+fn find_signer(mut body: &[u8]) -> Option<AccountId> {
     // These are the first fields of a `RequestBody`.
     match <(u8, Signer)>::deserialize(&mut body).ok()?.1 {
-        Signer::Account(account) => keys.find_key(account, height),
+        Signer::Account(account) => Some(account),
         Signer::Operator(_) => None,
     }
 }
@@ -80,7 +80,8 @@ impl PackedBatch {
         for request in split_payload(&batch.payload) {
             let request = RawRequest::parse(request.ok()?).ok()?;
             let (key, body) = (request.get_public_key(), request.get_body());
-            let omits_key = find_signer_key(keys, key_height, body) == Some(key);
+            let signer_key = find_signer(body).and_then(|id| keys.find_key(id, key_height));
+            let omits_key = signer_key == Some(key);
             let has_difference = body.len() == previous.len() && body.len() <= MAX_DIFFERENCE_BYTES;
             entries
                 .push(u8::from(omits_key) * OMITS_KEY + u8::from(has_difference) * HAS_DIFFERENCE);
@@ -131,7 +132,7 @@ impl PackedBatch {
     fn restore_payload(&self, keys: &SigningKeys) -> Option<Vec<u8>> {
         let capacity = MAX_BATCH_BYTES.min(self.entries.len() * 7 / 4);
         let (mut payload, mut body) = (Vec::with_capacity(capacity), Vec::new());
-        let mut entries = &self.entries[..];
+        let (mut entries, mut omissions) = (&self.entries[..], Vec::new());
         while let Some(flags) = entries.split_off_first() {
             if flags & HAS_DIFFERENCE == 0 {
                 let length = u32::deserialize(&mut entries).ok()?;
@@ -144,7 +145,13 @@ impl PackedBatch {
             let signature = entries.split_off(..size_of::<Signature>())?;
             let key = match flags & OMITS_KEY {
                 0 => PublicKey::deserialize(&mut entries).ok()?,
-                _ => find_signer_key(keys, self.key_height, &body)?,
+                // Each key is a cache miss, so all are prefetched before the first is read.
+                _ => {
+                    let account = find_signer(&body)?;
+                    keys.prefetch_key(account);
+                    omissions.push((payload.len() + size_of::<u32>(), account));
+                    PublicKey([0; 32])
+                }
             };
             let parts = [&key.0[..], signature, &body];
             let length: usize = parts.iter().map(|part| part.len()).sum();
@@ -156,6 +163,9 @@ impl PackedBatch {
                 .iter()
                 .for_each(|part| payload.extend_from_slice(part));
         }
+        for (offset, account) in omissions {
+            *payload[offset..].first_chunk_mut()? = keys.find_key(account, self.key_height)?.0;
+        }
         Some(payload)
     }
 }
@@ -164,8 +174,7 @@ impl PackedBatch {
 mod tests {
     use rand::{RngExt, SeedableRng, rngs::StdRng};
     use vidalia_types::{
-        AccountId, Epoch, Operation, ReceiptId, RequestBody, VersionedReceipt, append_request,
-        encode,
+        Epoch, Operation, ReceiptId, RequestBody, VersionedReceipt, append_request, encode,
     };
 
     use super::*;
