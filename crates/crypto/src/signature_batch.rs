@@ -39,6 +39,24 @@ impl BatchBackend {
         }
         Self::Commonware
     }
+
+    /// Returns for how many keys `prepare_keys` can keep its results.
+    pub fn get_max_prepared_keys(self) -> usize {
+        match self {
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx2 => crate::avx2::MAX_HINT_COUNT,
+            _ => 0,
+        }
+    }
+
+    /// Does now what the first signature by each of `keys` would cost more than a later one.
+    #[cfg_attr(not(target_arch = "x86_64"), allow(unused_variables))]
+    pub fn prepare_keys(self, keys: &[PublicKey]) {
+        #[cfg(target_arch = "x86_64")]
+        if self == Self::Avx2 {
+            crate::avx2::store_key_hints(&Vec::from_iter(keys.iter().map(|key| key.0)));
+        }
+    }
 }
 
 /// Signatures that are verified together, several times faster than one at a time.

@@ -31,6 +31,7 @@ mod history_service;
 pub mod http;
 pub mod initial_log;
 mod jobs;
+mod key_preparation;
 pub mod listener;
 #[cfg(test)]
 #[path = "../../storage/tests/common/mod.rs"]

@@ -40,6 +40,7 @@ use crate::{
     history_service::HistoryService,
     http::serve_http,
     initial_log::move_initial_log,
+    key_preparation::start_key_preparation,
     listener::{bind_listener, raise_descriptor_limit},
     metered_scheme::MeteredScheme,
     metrics::NodeCollector,
@@ -105,6 +106,7 @@ pub fn run_node<C: Core>(
     )?;
     let handle = driver.get_handle().clone();
     remove_obsolete_files(&directories);
+    start_key_preparation(handle.frontend.clone())?;
     runtime.spawn(forward_clock_commands(clock_signal, handle.clone()));
     let admin_router = build_admin_router(
         registry_id,

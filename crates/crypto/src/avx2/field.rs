@@ -179,6 +179,15 @@ impl FieldVector {
         sum
     }
 
+    /// The magnitude doubles.
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    pub fn double_in_place(&mut self) {
+        unroll!(INDEX {
+            self.0[INDEX] = _mm256_add_epi64(self.0[INDEX], self.0[INDEX]);
+        });
+    }
+
     /// `other` has magnitude 1. Twice the modulus is added, so the magnitude grows by 2.
     #[inline]
     #[target_feature(enable = "avx2")]

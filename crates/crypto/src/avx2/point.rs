@@ -123,13 +123,14 @@ impl PointVector {
         });
     }
 
-    /// Completes an addition whose terms `A`, `B`, `D` and `C` are in `self`. `D` has magnitude 2.
+    /// Completes an addition whose terms `A`, `B` and `D` are in `X`, `Y` and `Z`, and whose term `C` is
+    /// the last scratch value. `D` has magnitude 2.
     #[inline]
     #[target_feature(enable = "avx2")]
     fn finish_addition(&mut self, Scratch([e, f, g, h]): &mut Scratch) {
         let [x, y, z, t] = &mut self.0;
+        z.store_sum_and_difference(h, g, f); // 3, 4
         y.store_sum_and_difference(x, h, e); // 2, 3
-        z.store_sum_and_difference(t, g, f); // 3, 4
         x.set_product(f, e);
         y.set_product(g, h);
         z.set_product(f, g);
@@ -139,15 +140,15 @@ impl PointVector {
     /// Subtracts `point` in the lanes of `is_negated` and adds it in the rest: 7 multiplications.
     #[target_feature(enable = "avx2")]
     pub fn add_affine(&mut self, point: &AffinePoint, is_negated: Mask, scratch: &mut Scratch) {
-        let ([x, y, z, t], [sum, difference, factor, previous_t]) = (&mut self.0, &mut scratch.0);
+        let ([x, y, z, t], [sum, difference, factor, term_c]) = (&mut self.0, &mut scratch.0);
         y.store_sum_and_difference(x, sum, difference);
-        (*previous_t, *z) = (*t, z.add(z));
+        z.double_in_place();
         factor.set_factor(&point.y_minus_x, &is_negated, &point.y_plus_x);
         x.set_product(difference, factor);
         factor.set_factor(&point.y_plus_x, &is_negated, &point.y_minus_x);
         y.set_product(sum, factor);
         factor.set_factor(&point.two_d_xy, &is_negated, &point.minus_two_d_xy);
-        t.set_product(previous_t, factor);
+        term_c.set_product(t, factor);
         self.finish_addition(scratch);
     }
 
@@ -160,8 +161,11 @@ impl PointVector {
         other_y.store_sum_and_difference(other_x, other_sum, other_difference);
         x.set_product(difference, other_difference);
         y.set_product(sum, other_sum);
-        z.set_product(&z.add(z), other_z);
-        t.set_product(&t.add(t).multiply(other_t), &CURVE_D);
+        sum.set_product(t, other_t);
+        sum.double_in_place();
+        other_difference.set_product(sum, &CURVE_D);
+        *sum = z.add(z);
+        z.set_product(sum, other_z);
         self.finish_addition(scratch);
     }
 

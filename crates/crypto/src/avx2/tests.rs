@@ -5,6 +5,7 @@ use curve25519_dalek::{
     EdwardsPoint, Scalar, constants::EIGHT_TORSION, edwards::CompressedEdwardsY,
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
+use vidalia_types::PublicKey;
 
 use super::{
     decompression::{build_points, check_roots, compute_roots},
@@ -13,6 +14,7 @@ use super::{
     multiscalar::{WINDOW_COUNTS, Windows, sum_multiples},
     point::{AffinePoint, PointVector, Scratch},
 };
+use crate::BatchBackend;
 
 /// Defines a test with a seeded generator, which passes trivially only where AVX2 code never runs.
 macro_rules! avx2_test {
@@ -182,6 +184,22 @@ avx2_test! {
         }
         keys.push(off_curve);
         assert_eq!(find_key_roots(&keys), None);
+    }
+}
+
+avx2_test! {
+    fn keep_the_hints_of_four_prepared_keys_in_one_set(_rng) {
+        // The first four bytes select the set, and the next two are the tag.
+        let build_encoding = |tag: u8| std::array::from_fn(|index| if index == 4 { tag } else { 7 });
+        let encodings = (0..=u8::MAX).map(build_encoding);
+        let keys = Vec::from_iter(encodings.filter(|key| compute_roots(&[*key]).is_some()).take(5));
+        let is_stored = |key: &&[u8; 32]| Some(vec![read_hint(key)]) == compute_roots(&[**key]);
+        for (key_count, expected_count) in [(0, 0), (4, 4), (5, 4)] {
+            let prepared = Vec::from_iter(keys[..key_count].iter().map(|key| PublicKey(*key)));
+            BatchBackend::Avx2.prepare_keys(&prepared);
+            assert_eq!(keys.iter().filter(is_stored).count(), expected_count);
+        }
+        assert!(is_stored(&&keys[4]));
     }
 }
 
