@@ -82,6 +82,7 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [The simulator](decisions/simulator.md)
 - [The client's share of the tail](decisions/slow-operators.md)
 - [Honest successors under loss and load](decisions/slow-successors.md)
+- [The CPU time of a starved operator](decisions/starved-operators.md)
 - [State sync](decisions/state-sync.md)
 - [The state tree](decisions/state-tree.md)
 - [Closing a period after several faulty leaders](decisions/takeover.md)
