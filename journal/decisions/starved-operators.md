@@ -27,6 +27,8 @@ The development machine is a Zen 5 with IFMA and a load average of about 100, so
 **Why a pause and not a lower priority.** At a niceness of 14 a thread still gets a tenth of a verification thread's share. A lower one would lengthen the time for which a snapshot step,
 descheduled with the ledger's read lock, holds up execution. That was not measured. The archive does not pause, because it bounds the disk.
 
+The pause changed the timing of two simulator tests, and exposed a gap in their filter: it withheld a final commit in a `Certificate`, but not as the parent of a proposal. It now withholds both.
+
 ## Rejected: votes on the word of `f + 1` members
 
 Each voter sent the hash of its block to the members that had reported saturation. One that had `f + 1` such *attestations* checked only the payload hashes and the owners' signatures.

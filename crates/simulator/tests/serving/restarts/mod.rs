@@ -434,14 +434,22 @@ fn is_member(cluster: &Cluster, operator: OperatorId, member: OperatorId) -> boo
     governance.get_committee().find_index(member).is_some()
 }
 
+/// A leader whose next proposal is already due sends the commit first as its parent.
+fn has_final_commit(body: &vidalia_consensus::Body) -> bool {
+    match body {
+        vidalia_consensus::Body::Certificate(certificate) => certificate.is_final_commit(),
+        vidalia_consensus::Body::Proposal(proposal) => proposal.block.parent.is_final_commit(),
+        _ => false,
+    }
+}
+
 /// Runs until a leader has the commit of a final block, drops its messages from then on, and returns it.
 fn withhold_final_commit(cluster: &mut Cluster) -> Result<OperatorId, Violation> {
     let leader = Arc::new(OnceLock::new());
     let filtered_sender = leader.clone();
     cluster.set_filter(move |envelope| {
         if let Message::Consensus(message) = envelope.message
-            && let vidalia_consensus::Body::Certificate(certificate) = &message.body
-            && certificate.is_final_commit()
+            && has_final_commit(&message.body)
         {
             filtered_sender.get_or_init(|| envelope.from);
         }
