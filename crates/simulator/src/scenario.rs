@@ -149,6 +149,12 @@ impl Scenario {
         self.has_deals() && self.seed % 100_000_000 >= 50_000_000
     }
 
+    /// Returns whether clerks also enter tickets, as in the eighth tenth of each billion seeds.
+    pub(crate) fn has_clerks(&self) -> bool {
+        self.seed % 1_000_000_000 / 100_000_000 == 7
+            && self.setup.protocol_version > ProtocolVersion::V1
+    }
+
     /// Returns a scenario without faults.
     pub fn new(seed: u64, setup: Setup) -> Self {
         Self {

@@ -126,6 +126,9 @@ impl Chain {
             Property::Promise1.require_equal(None, self.deals.repeated_id, || {
                 "the deal that has committed after its end".to_owned()
             })?;
+            Property::Promise1.require_equal(None, self.model.tickets.repeated_number, || {
+                "the ticket that is issued twice".to_owned()
+            })?;
             self.model_height = height;
         }
         Ok(())

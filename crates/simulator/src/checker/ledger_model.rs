@@ -8,6 +8,8 @@ use vidalia_types::{
     limits::{MAX_EXPIRY_MS, PERIOD_MS},
 };
 
+use super::ticket_model::TicketModel;
+
 /// The account that issues receipts in a test registry.
 pub const WAREHOUSE: AccountId = AccountId(0);
 
@@ -49,6 +51,7 @@ pub struct LedgerModel {
     histories: Vec<Vec<(Height, Holding)>>,
     results: BTreeMap<RequestId, ModelResult>,
     excluded_expiries_ms: Vec<Range<u64>>,
+    pub tickets: TicketModel,
 }
 
 impl LedgerModel {
@@ -69,12 +72,18 @@ impl LedgerModel {
             histories: (0..state.receipt_count).map(build_history).collect(),
             results: BTreeMap::new(),
             excluded_expiries_ms: Vec::new(),
+            tickets: TicketModel::default(),
         }
     }
 
     /// Returns the number of receipts, which is also the next serial number of the only site.
     pub fn get_receipt_count(&self) -> u64 {
         self.histories.len() as u64
+    }
+
+    /// Returns the number of receipts after the block at `height`.
+    pub fn count_receipts(&self, height: Height) -> u64 {
+        (self.histories).partition_point(|history| history[0].0 <= height) as u64
     }
 
     /// Maps a uniform `id` to a receipt that is mostly active.
@@ -114,14 +123,15 @@ impl LedgerModel {
             history.retain(|(start, _)| *start <= height);
             !history.is_empty()
         });
+        self.tickets.remove_serials_from(self.get_receipt_count());
     }
 
     pub fn get_result(&self, id: &RequestId) -> Option<ModelResult> {
         self.results.get(id).copied()
     }
 
-    /// Executes the request `id`, which has one operation, and returns whether it applied; `None`
-    /// if it is a duplicate or expired.
+    /// Executes the request `id`, which has one operation and perhaps a `NumberCondition`, and
+    /// returns whether it applied; `None` if it is a duplicate or expired.
     pub fn execute_request(
         &mut self,
         block: &Block,
@@ -130,7 +140,8 @@ impl LedgerModel {
         execute_extension: impl FnOnce(&mut Self, AccountId, Extension) -> bool,
     ) -> Option<bool> {
         let validity = block.timestamp_ms + 1..=block.timestamp_ms + MAX_EXPIRY_MS;
-        if let (Signer::Account(signer), [operation]) = (body.signer, &body.operations[..])
+        if let (Signer::Account(signer), [operation, rest @ ..]) =
+            (body.signer, &body.operations[..])
             && validity.contains(&body.expires_at_ms)
             && !self.results.contains_key(&id)
             && !self
@@ -138,7 +149,20 @@ impl LedgerModel {
                 .iter()
                 .any(|expiries_ms| expiries_ms.contains(&body.expires_at_ms))
         {
-            let change = self.compute_change(signer, operation, block.height);
+            let mut change = self.compute_change(signer, operation, block.height);
+            if let (Operation::Issue(issuance), Some(_)) = (operation, change) {
+                let condition = match rest.first().and_then(Extension::from_operation) {
+                    Some(Extension::NewNumber(condition)) => Some(condition),
+                    _ => None,
+                };
+                if condition.is_none_or(|condition| self.tickets.is_met(condition, issuance, block))
+                {
+                    self.tickets
+                        .record_issue(issuance, condition, block.timestamp_ms);
+                } else {
+                    change = None;
+                }
+            }
             let result = ModelResult {
                 height: block.height,
                 is_committed: (Extension::from_operation(operation))

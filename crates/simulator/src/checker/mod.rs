@@ -8,6 +8,7 @@ mod deal_model;
 mod freshness;
 mod ledger_model;
 mod statements;
+mod ticket_model;
 mod timeliness;
 mod violation;
 
@@ -37,7 +38,9 @@ use self::{
     ledger_model::{Holding, LedgerModel, ModelResult},
     statements::Statements,
 };
-pub(crate) use self::{ledger_model::WAREHOUSE, timeliness::Timeliness};
+pub(crate) use self::{
+    ledger_model::WAREHOUSE, ticket_model::build_ticket_terms, timeliness::Timeliness,
+};
 use crate::{
     DisturbanceKind, FaultKind, OperatorSet, Scenario,
     cluster::{Disks, TEST_STATE},
@@ -125,6 +128,11 @@ impl Checker {
 
     pub fn get_model(&self) -> &LedgerModel {
         &self.chain.model
+    }
+
+    /// Returns the last block that the model has executed.
+    pub fn get_model_height(&self) -> Height {
+        self.chain.model_height
     }
 
     /// Returns the highest height that an acknowledgment has shown to a client.

@@ -8,7 +8,7 @@ use vidalia_replica::BlockRead;
 use vidalia_types::{Acknowledgment, BlockRecord, Nonce, Period, ReceiptId, RequestId};
 use vidalia_verify::BlockProof;
 
-use super::events::CallKey;
+use super::{clerks::OpenTicket, events::CallKey};
 use crate::OperatorSet;
 
 /// Time after which a client ends a call without an answer.
@@ -96,6 +96,8 @@ pub(super) struct Writes {
     /// Those of the registrar.
     pub acts: Vec<vidalia_types::Deal>,
     pub next_appointment_ms: u64,
+    pub open_tickets: Vec<OpenTicket>,
+    pub last_ticket_number: u64,
 }
 
 impl Writes {

@@ -25,7 +25,7 @@ use crate::{OperatorSet, Property, Violation, checker::WAREHOUSE};
 const MAX_HEALTHY_ACKNOWLEDGMENT_MS: u64 = 5_000;
 /// The same for a client that may call faulty operators first.
 const MAX_FAILOVER_ACKNOWLEDGMENT_MS: u64 = 5_000;
-const EXPIRY_MS: u64 = 55_000;
+pub(super) const EXPIRY_MS: u64 = 55_000;
 /// Most requests without an acknowledgment; an outage then costs the simulation little.
 const MAX_PENDING_REQUESTS: usize = 12;
 
@@ -35,6 +35,19 @@ static ACCOUNT_KEYS: LazyLock<Vec<SigningKey>> = LazyLock::new(|| {
         .map(derive_test_account_key)
         .collect()
 });
+
+pub(super) fn build_issuance(serial: u64, holder: AccountId, terms: ByteString) -> Issuance {
+    Issuance {
+        site: SiteId(0),
+        serial,
+        holder,
+        pledgee: None,
+        commodity: CommodityId(1),
+        quantity: 1_000,
+        unit: Unit::Gram,
+        terms,
+    }
+}
 
 impl Cluster<'_> {
     /// Submits `request` at the machine at `index`, and returns whether it was admitted.
@@ -76,16 +89,8 @@ impl Cluster<'_> {
         let operation = match (rng.random_range(0..10), holding.pledgee) {
             (0, _) => (to, Operation::Transfer { receipt, to }),
             (1 | 2, _) => {
-                let issuance = Issuance {
-                    site: SiteId(0),
-                    serial: model.get_receipt_count(),
-                    holder: to,
-                    pledgee: None,
-                    commodity: CommodityId(1),
-                    quantity: 1_000,
-                    unit: Unit::Gram,
-                    terms: ByteString(vec![b'7'; rng.random_range(1..700)]),
-                };
+                let terms = ByteString(vec![b'7'; rng.random_range(1..700)]);
+                let issuance = build_issuance(model.get_receipt_count(), to, terms);
                 (WAREHOUSE, Operation::Issue(Box::new(issuance)))
             }
             _ if holding.holder == vidalia_types::LEDGER_ACCOUNT => {
@@ -119,12 +124,22 @@ impl Cluster<'_> {
         created_ms: u64,
         lifetime_ms: u64,
     ) -> Request {
+        self.sign_operations(account, vec![operation], created_ms, lifetime_ms)
+    }
+
+    pub(super) fn sign_operations(
+        &mut self,
+        account: AccountId,
+        operations: Vec<Operation>,
+        created_ms: u64,
+        lifetime_ms: u64,
+    ) -> Request {
         let body = RequestBody {
             format_version: FORMAT_VERSION,
             signer: Signer::Account(account),
             expires_at_ms: created_ms + lifetime_ms,
             nonce: self.rng.random(),
-            operations: vec![operation],
+            operations,
         };
         let (id, bytes) = sign_request(
             &self.checker.registry_id,
@@ -161,7 +176,7 @@ impl Cluster<'_> {
     }
 
     /// Writes `request` through a client that knows every machine: a long-lived one or a new one.
-    fn start_failover_write(&mut self, request: Request) {
+    pub(super) fn start_failover_write(&mut self, request: Request) {
         let machine_count = self.machines.len();
         let client = self
             .writes
@@ -221,6 +236,7 @@ impl Cluster<'_> {
             let only_operator = honest.filter(|_| self.rng.random_ratio(1, 4));
             self.create_request(only_operator)?;
         }
+        self.advance_clerks(is_loading);
         for (write, time_ms, acknowledgment) in std::mem::take(&mut self.writes.acknowledged) {
             self.record_acknowledgment(write.request, time_ms, *acknowledgment)?;
         }
@@ -343,6 +359,9 @@ impl Cluster<'_> {
         }
         if let Some(read) = self.find_late_read(MAX_FAILOVER_ACKNOWLEDGMENT_MS) {
             return Some(read);
+        }
+        if let Some(ticket) = self.find_unissued_ticket() {
+            return Some(ticket);
         }
         if !self.checker.is_model_complete() {
             return Some("no honest operator serves a committed block".to_owned());

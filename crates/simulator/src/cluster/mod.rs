@@ -2,6 +2,7 @@
 
 mod block_reads;
 mod block_serving;
+mod clerks;
 mod client_state;
 mod clients;
 mod deals;
@@ -86,6 +87,8 @@ pub struct RunReport {
     pub deal_counts: [usize; 4],
     /// The legs that delegates have signed, the holds, their lifts, their other ends, and the rekeys.
     pub authority_counts: [usize; 5],
+    /// Tickets that were issued without a condition, at its `first_serial`, and at a later serial.
+    pub ticket_counts: [usize; 3],
     /// The longest time from a request's creation to its acknowledgment, outages included.
     pub max_acknowledgment_ms: u64,
     /// The longest lag of a period to which promise 5 applied, at the slowest honest operator.
@@ -383,6 +386,7 @@ impl<'a> Cluster<'a> {
             has_changed_members: self.has_changed_members(),
             trace_hash: self.trace.finish(),
             deal_counts: self.checker.count_deal_phases(),
+            ticket_counts: self.checker.get_model().tickets.counts,
             authority_counts: self.checker.get_authorities().state.counts,
             event_count: self.queue.event_count,
             duration_ms: self.get_elapsed_ms().unwrap_or_default(),

@@ -11,8 +11,8 @@ impl Cluster<'_> {
         if let Some(write) = self.writes.pending.values().next() {
             return Some(self.describe_write(write));
         }
-        if let Some(read) = self.find_late_read(0) {
-            return Some(read);
+        if let Some(condition) = (self.find_late_read(0)).or_else(|| self.find_unissued_ticket()) {
+            return Some(condition);
         }
         if !self.checker.is_model_complete() {
             return Some("no honest operator serves a committed block".to_owned());

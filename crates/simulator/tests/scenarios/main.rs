@@ -1,6 +1,7 @@
 //! Named scenarios. Every run checks all five promises; each test adds what its hazard demands.
 
 mod checkpoints;
+mod clerks;
 mod consensus;
 mod deals;
 mod framing;
