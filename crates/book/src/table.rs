@@ -15,6 +15,8 @@ const DELIMITERS: [u8; 3] = [b',', b';', b'\t'];
 const MAX_HEADER_LINES: usize = 50;
 /// Most unknown columns that an error names.
 const MAX_NAMED_COLUMNS: usize = 100;
+/// A row with a quantity that lacks this many required cells gets one error, as a possible total.
+const MIN_MISSING_CELLS_OF_TOTAL: usize = 3;
 /// The columns whose values have no thousands groups. Any other column may have them.
 const UNGROUPED_COLUMNS: [&str; 5] = ["commodity", "grade", "unit", "issue_date", "status"];
 
@@ -213,11 +215,12 @@ impl Table {
         (self.find_column(name).and_then(|index| record.get(index))).map_or("", unwrap_text_formula)
     }
 
-    fn lacks_required_cell(&self, record: &StringRecord) -> bool {
-        self.roles.iter().enumerate().any(|(index, role)| {
+    fn count_missing_cells(&self, record: &StringRecord) -> usize {
+        let missing_cells = self.roles.iter().enumerate().filter(|(index, role)| {
             matches!(role, Role::Known { is_required, .. } if *is_required)
-                && record.get(index).is_none_or(str::is_empty)
-        })
+                && record.get(*index).is_none_or(str::is_empty)
+        });
+        missing_cells.count()
     }
 
     /// Returns the one error of a row that is no entry, so that its cells get none of their own.
@@ -228,7 +231,7 @@ impl Table {
             value: record,
         }: &Row<StringRecord>,
     ) -> Option<RowError> {
-        let is_incomplete = self.lacks_required_cell(record);
+        let missing_count = self.count_missing_cells(record);
         let mut cells = record
             .iter()
             .enumerate()
@@ -239,8 +242,10 @@ impl Table {
             let message = if *role == Role::Unnamed {
                 // An unquoted delimiter also shifts the values before this one.
                 "the column has no name; name it, or quote the value that contains the field separator"
-            } else if is_incomplete && normalize_keyword(cell).contains("total") {
+            } else if missing_count > 0 && normalize_keyword(cell).contains("total") {
                 "this is a row of totals; delete it (an import checks a sum with --expect-total)"
+            } else if missing_count >= MIN_MISSING_CELLS_OF_TOTAL && self.find_column("quantity") == Some(index) {
+                "the row lacks several values, so it may be a row of totals; delete it, or complete it if it is a receipt"
             } else if is_new_number && unwrap_text_formula(cell) == cell && is_formatted_integer(&build_number_key(cell)) {
                 // The row parser must accept this form, so that `find_shift_error` detects it unquoted.
                 "a spreadsheet may have added the separators; if so, remove them; if they are part of the number, or it was issued with them, put an apostrophe before it"
@@ -323,7 +328,7 @@ impl Table {
             let mut rows = rows.into_iter().filter(|row| {
                 // In an export, `serial` follows `receipt_id`, and `parse_row` accepts any serial.
                 let has_serial = |record| is_digits(self.get_cell(record, "serial"));
-                !self.lacks_required_cell(&row.record)
+                self.count_missing_cells(&row.record) == 0
                     && (name != "receipt_id"
                         || has_serial(&row.record)
                         || !has_serial(&record.value))

@@ -605,6 +605,15 @@ fn name_row_of_subtotals_in_one_error() {
 }
 
 #[test]
+fn name_possible_row_of_totals_with_another_label_or_none() {
+    for row in [",,,,50,,", "Summe,,,,50,t,", "2,,corn,,50,t,"] {
+        let book = parse(&format!("{HEADER}A1,7,corn,2,50,t,10/14/2026\n{row}"));
+        assert_eq!((book.rows.len(), book.errors.len()), (1, 1), "{row}");
+        assert!(book.errors[0].message.contains("may be a row of totals"));
+    }
+}
+
+#[test]
 fn refuse_row_with_more_cells_than_header() {
     let header = "receipt_number,issue_date,holder,commodity,grade,unit,quantity,pledgee";
     for (other_rows, expected_count) in [("", 0), ("B-1,2024-10-14,43,corn,2,kg,980,", 1)] {

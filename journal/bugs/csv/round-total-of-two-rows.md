@@ -5,6 +5,7 @@
 **Cause.** The sum of two rows counted only with four significant digits. Only the receipt number was checked for a label.
 
 **Fix.** The first or last row of the file or of a commodity is refused if it equals the sum of two or more others, and so is a grade that is only such a label.
+A row with a quantity and three or more empty cells, which got one error for each, now gets one that names a total.
 
 **Cost and limits.** Three real loads of 25, 25 and 50 t need one apostrophe. A filled-down total of a single row equals a second load, and only `--expect-total` finds it.
 
