@@ -10,7 +10,7 @@ use axum::{
 use schemars::JsonSchema;
 use serde::Serialize;
 use vidalia_client::{ReadError, SubmitError};
-use vidalia_types::api::ErrorCode as OperatorCode;
+use vidalia_types::api::{ErrorCode as OperatorCode, truncate_message};
 use vidalia_workflows::{WorkflowError, account_changes::AccountFeedError};
 
 /// Longest message, which may repeat a part of the call.
@@ -79,10 +79,7 @@ pub type ApiResult<T> = Result<T, ApiError>;
 
 impl ApiError {
     pub fn new(code: ErrorCode, message: impl Display) -> Self {
-        let mut message = message.to_string();
-        if let Some((length, _)) = message.char_indices().nth(MAX_MESSAGE_CHARACTERS) {
-            message.replace_range(length.., "...");
-        }
+        let message = truncate_message(message, MAX_MESSAGE_CHARACTERS);
         Self { code, message }
     }
 

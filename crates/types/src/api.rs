@@ -106,6 +106,15 @@ impl ErrorCode {
     }
 }
 
+/// Returns the first `max_characters` of `message`, and an ellipsis if it has more.
+pub fn truncate_message(message: impl fmt::Display, max_characters: usize) -> String {
+    let mut message = message.to_string();
+    if let Some((length, _)) = message.char_indices().nth(max_characters) {
+        message.replace_range(length.., "...");
+    }
+    message
+}
+
 /// An error with a stable `code` and a `message` for people.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(

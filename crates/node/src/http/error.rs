@@ -9,7 +9,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use vidalia_replica::Restriction;
-use vidalia_types::api::{ErrorCode, ErrorResponse};
+use vidalia_types::api::{ErrorCode, ErrorResponse, truncate_message};
 
 /// Longest message, which may repeat a part of the request.
 const MAX_MESSAGE_CHARACTERS: usize = 400;
@@ -22,10 +22,7 @@ pub type ApiResult<T> = Result<T, ApiError>;
 
 impl ApiError {
     pub fn new(code: ErrorCode, message: impl Display) -> Self {
-        let mut message = message.to_string();
-        if let Some((length, _)) = message.char_indices().nth(MAX_MESSAGE_CHARACTERS) {
-            message.replace_range(length.., "...");
-        }
+        let message = truncate_message(message, MAX_MESSAGE_CHARACTERS);
         Self(ErrorResponse { code, message })
     }
 
