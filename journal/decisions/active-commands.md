@@ -96,3 +96,20 @@ Acknowledgments took 0.40 to 0.45 s. The operators and the new command were a de
 | The condition | 0.99, 0.97, 1.02 | 1.52, 1.62, 1.52 | 0.89, 0.96, 0.97 | 1.52, 1.53, 1.74 | 0 |
 
 Six concurrent commands entered 30 numbers twice each, a tenth of the entries with 0.2.0: 30 receipts. That release verified a title and the change feed afterwards.
+
+### A trial by another model
+
+A model that wrote none of that rule ran five clerks against four operator processes, at a load average near 100. About half of the entries repeated a recent number, some in
+another spelling or with another quantity. A third of the commands that still ran after up to 1.2 s were killed, interrupted or paused, and then repeated. Every 10 s, one or two
+operators were killed or paused, or all were killed. *Mixed* adds a clerk of 0.2.0, and an import of each release with overlapping numbers.
+
+| Run | Successful `issue` commands | Signals to commands | Receipts | Issued twice, lost or misreported |
+|---|---|---|---|---|
+| Mixed, 100 s | 352 | 96 | 1,685 | 0 |
+| Five clerks, 150 s | 469 | 103 | 247 | 0 |
+| Mixed, 240 s | 811 | 185 | 2,607 | 0 |
+
+The command of 0.2.0 exported the same receipts, and read the same number of issues from the feed. It verified 12 sampled titles, and both packages of that release 6 titles and request proofs.
+
+The simulator's seeds from 700,000,000 have five such clerks, with checks that lag by up to three blocks. Their model knows the rule, and separately requires that no number has two serials
+and that each entered ticket is issued. With the comparison of fingerprints removed from both the ledger and the model, 4 of 4 seeds report a repeated ticket.
