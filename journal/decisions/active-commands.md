@@ -113,3 +113,6 @@ The command of 0.2.0 exported the same receipts, and read the same number of iss
 
 The simulator's seeds from 700,000,000 have five such clerks, with checks that lag by up to three blocks. Their model knows the rule, and separately requires that no number has two serials
 and that each entered ticket is issued. With the comparison of fingerprints removed from both the ledger and the model, 4 of 4 seeds report a repeated ticket.
+
+Of 3,000 such seeds, half of them with a change of members, one exceeded the 60 s of recovery, and none broke a rule of tickets. In 1700000745 a newcomer replayed 3,880 blocks in 60 s, because that
+seed limits a page to 3 blocks, where the default is at least 48, and the clerks fill many blocks. The workload and the limit are unchanged; later commits gave that seed another trace, which passes.
