@@ -81,6 +81,22 @@ impl<F: FnMut(usize, SubmitResult)> Submission<'_, '_, F> {
         (self.report_result)(index, Err(error));
     }
 
+    /// Reports an unknown outcome for each request without a result.
+    async fn report_remaining_requests(mut self, last_error: String) {
+        for index in 0..self.requests.len() {
+            if !self.is_resolved[index] {
+                self.report_unknown(index, last_error.clone());
+            }
+        }
+        if !self.expiry_refusals.is_empty() {
+            let offset = Some(self.client.check_clock().await).filter(|offset| offset.0 != 0);
+            for (index, mut description) in std::mem::take(&mut self.expiry_refusals) {
+                description.extend(offset.map(|offset| format!("; {offset}")));
+                self.report_unknown(index, description);
+            }
+        }
+    }
+
     fn handle_acknowledgment(&mut self, index: usize, acknowledgment: Acknowledgment) -> Verdict {
         let shared = &self.client.shared;
         let id = &self.requests[index].id;
@@ -215,13 +231,13 @@ impl<F: FnMut(usize, SubmitResult)> Exchange for Submission<'_, '_, F> {
         self.remaining_count == 0
     }
 
-    /// A request that was submitted after its expiry only looks for its result, and has no such time.
-    fn get_expiry_ms(&self) -> Option<u64> {
+    /// A request that was submitted after its expiry only looks for its result, and has no lifetime.
+    fn get_lifetime_ms(&self) -> Option<Range<u64>> {
         let open_requests = (self.requests.iter().zip(&self.is_resolved))
             .filter_map(|(request, is_resolved)| (!is_resolved).then_some(request));
         let expiry_ms = open_requests.map(|request| request.expires_at_ms).max()?;
         let (unix_ms, driver_ms) = self.start_times_ms;
-        Some(driver_ms.saturating_add(expiry_ms.checked_sub(unix_ms)?))
+        Some(driver_ms..driver_ms.saturating_add(expiry_ms.checked_sub(unix_ms)?))
     }
 }
 
@@ -450,17 +466,10 @@ impl Client {
                 record_head,
             )
             .await;
-        for index in 0..requests.len() {
-            if !submission.is_resolved[index] {
-                submission.report_unknown(index, last_error.clone());
-            }
+        if !submission.is_complete() {
+            // Until the request has expired, no lookup by the caller could settle its outcome.
+            sleep_until(deadline).await;
         }
-        if !submission.expiry_refusals.is_empty() {
-            let offset = Some(self.check_clock().await).filter(|offset| offset.0 != 0);
-            for (index, mut description) in std::mem::take(&mut submission.expiry_refusals) {
-                description.extend(offset.map(|offset| format!("; {offset}")));
-                submission.report_unknown(index, description);
-            }
-        }
+        submission.report_remaining_requests(last_error).await;
     }
 }

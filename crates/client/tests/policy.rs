@@ -486,12 +486,14 @@ fn leave_the_free_calls_to_writes_that_can_commit_before_their_expiry() {
     let called = [3_000, 5_000].map(|now_ms| {
         let has_call = |index: &usize| {
             let expiry_ms = if *index < 100 { 7_000 } else { 9_000 };
-            let (operators, _) = writes[*index].poll_calls_before(&mut pool, now_ms, expiry_ms);
-            !operators.is_empty()
+            (writes[*index].poll_write_calls(&mut pool, now_ms, 0..expiry_ms))
+                .is_some_and(|(operators, _)| !operators.is_empty())
         };
         Vec::from_iter((0..198).filter(has_call))
     });
     assert_eq!(called, [vec![], vec![100, 101, 102, 103]]);
+    // Otherwise no write with a short lifetime would ever correct the latency.
+    assert!((writes[0].poll_write_calls(&mut pool, 5_000, 5_000..7_000)).is_some());
 }
 
 /// After an outage, the oldest writes have about 3 s left, and a loaded commit takes one.

@@ -1,12 +1,12 @@
 //! Runs the failover policy with HTTP calls and timers.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use super::{Attempts, CallResult, Plan, Pool, Traffic};
+use super::{Attempts, CallResult, Plan, Pool, Traffic, WRITE_WAIT_MS};
 use crate::{
     download_window,
     transport::{Call, MAX_CONNECTIONS, Progress, Reply, Transport},
@@ -15,6 +15,7 @@ use crate::{
 const DEFAULT_RETRY_AFTER: Duration = Duration::from_secs(1);
 /// An exchange outlasts its deadline while a large response that can end in time arrives without such a pause.
 const MAX_TRANSFER_PAUSE: Duration = Duration::from_secs(5);
+const EXPIRY_ERROR: &str = "operators refused writes until shortly before the request's expiry";
 
 /// The evaluation of one reply; see [`CallResult`].
 pub(crate) enum Verdict {
@@ -35,8 +36,8 @@ pub(crate) trait Exchange {
     fn get_deadline(&self) -> Option<Instant> {
         None
     }
-    /// Returns the time, as of [`Driver::get_now_ms`], from which a call can have no effect.
-    fn get_expiry_ms(&self) -> Option<u64> {
+    /// Returns the start and the expiry of a write, as of [`Driver::get_now_ms`].
+    fn get_lifetime_ms(&self) -> Option<Range<u64>> {
         None
     }
 }
@@ -83,6 +84,13 @@ impl ExchangeState<'_> {
             &mut pool,
             self.driver.get_now_ms(),
         )
+    }
+
+    fn poll_policy(&self, lifetime_ms: Option<Range<u64>>) -> Option<(Vec<usize>, u64)> {
+        self.update_policy(|attempts, pool, now_ms| match lifetime_ms {
+            Some(lifetime_ms) => attempts.poll_write_calls(pool, now_ms, lifetime_ms),
+            None => Some(attempts.poll_calls(pool, now_ms)),
+        })
     }
 
     async fn send_call(
@@ -183,9 +191,9 @@ impl Driver {
         self.pool.lock().operators[operator].record_slow_call(self.get_now_ms(), traffic);
     }
 
-    /// Runs `exchange` until it is complete or `timeout` has passed. Calls `record_head` for each response
-    /// head, and passes the `Date` of each operator's reply to `record_date`. Returns a description of
-    /// the last reply that was not accepted.
+    /// Runs `exchange` until it is complete, `timeout` has passed, or no call can precede its expiry. Calls
+    /// `record_head` for each response head, and passes the `Date` of each operator's reply to `record_date`.
+    /// Returns a description of the last reply that was not accepted.
     pub async fn run_exchange(
         &self,
         exchange: &mut impl Exchange,
@@ -206,10 +214,11 @@ impl Driver {
         let (mut deadline, mut last_error) = (state.deadline, "no operator answered".to_owned());
         let (mut calls, mut start_times) = (FuturesUnordered::new(), Vec::new());
         while !exchange.is_complete() && Instant::now() < state.extend_deadline(deadline) {
-            let expiry_ms = exchange.get_expiry_ms().unwrap_or(u64::MAX);
-            let (operators, wake_at_ms) = state.update_policy(|attempts, pool, now_ms| {
-                attempts.poll_calls_before(pool, now_ms, expiry_ms)
-            });
+            let (operators, wake_at_ms) = match state.poll_policy(exchange.get_lifetime_ms()) {
+                Some(decision) => decision,
+                None if calls.is_empty() => return format!("{EXPIRY_ERROR}; {last_error}"),
+                None => (Vec::new(), self.get_now_ms() + WRITE_WAIT_MS),
+            };
             let wake_at = self.origin + Duration::from_millis(wake_at_ms);
             self.count_calls(operators.len(), !calls.is_empty());
             for operator in operators {

@@ -1,6 +1,9 @@
 //! When one exchange calls which operator.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use serde::Serialize;
 
@@ -119,20 +122,22 @@ impl Attempts {
         }
     }
 
-    /// Like `poll_calls`, for a write that expires at `expiry_ms`. The oldest writes have precedence, so a
-    /// saturated registry would get only those that expire in its lanes, and then `f + 1` calls that confirm
-    /// each expiry. Such a write therefore leaves the queue, and only waits for its open calls.
-    pub fn poll_calls_before(
+    /// Like `poll_calls`, for a write that is valid during `lifetime_ms`. Returns `None` in the second half
+    /// of that time if the write is about to expire in a saturated registry: it then leaves the queue, and
+    /// only its open calls remain. The oldest writes have precedence, so operators would otherwise get only
+    /// those that expire in their lanes, and then `f + 1` calls that confirm each expiry.
+    pub fn poll_write_calls(
         &mut self,
         pool: &mut Pool,
         now_ms: u64,
-        expiry_ms: u64,
-    ) -> (Vec<usize>, u64) {
-        if !pool.is_expiring(now_ms, expiry_ms) {
-            return self.poll_calls(pool, now_ms);
+        lifetime_ms: Range<u64>,
+    ) -> Option<(Vec<usize>, u64)> {
+        let Range { start, end } = lifetime_ms;
+        if now_ms < start.midpoint(end) || !pool.is_expiring(now_ms, end) {
+            return Some(self.poll_calls(pool, now_ms));
         }
         pool.write_queue.remove_sequence(self.queue_sequence);
-        (Vec::new(), now_ms + MAX_BACKOFF_MS)
+        None
     }
 
     /// Returns the operators to call now, and the time of the next poll unless a call ends before.

@@ -46,3 +46,29 @@ async fn fetch_result_of_expired_request_from_a_saturated_registry() {
     let (cluster, request, _) = submit_during_overload(Behavior::Honest).await;
     cluster.client.submit_request(&request).await.unwrap();
 }
+
+/// The refusals pause all calls for 2 s, in which the second page expires without a call.
+#[tokio::test(start_paused = true)]
+async fn release_upload_window_of_a_page_that_expires_unsent() {
+    start_stepped_clock();
+    let cluster = Cluster::start(4, 4, Behavior::Refusing(ErrorCode::Overloaded)).await;
+    let mut expiring = create_request(0);
+    expiring.expires_at_ms = get_unix_ms() + LIFETIME_MS;
+    let (client, later) = (&cluster.client, create_request(1));
+    let fill_window = async {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        let mut large = expiring.clone();
+        large.bytes.resize(60_000, 0);
+        client.submit_request(&large).await
+    };
+    let submit_later = async {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        (cluster.operators.iter())
+            .for_each(|operator| *operator.behavior.lock() = Behavior::Honest);
+        client.submit_request(&later).await.unwrap();
+        get_unix_ms()
+    };
+    let (_, _, end_ms) = tokio::join!(client.submit_request(&expiring), fill_window, submit_later);
+    // The expired page ends 2 s after its expiry.
+    assert!(end_ms < expiring.expires_at_ms + 2_000);
+}

@@ -74,10 +74,16 @@ impl Cluster<'_> {
             return;
         };
         let client = &mut self.writes.clients[write.client];
-        let (now_ms, expiry_ms) = (self.queue.now_ms, write.request.expires_at_ms);
-        let (operators, wake_at_ms) = match now_ms < expiry_ms + EXPIRY_GRACE_MS {
-            true => (write.attempts).poll_calls_before(&mut client.pool, now_ms, expiry_ms),
-            false => write.attempts.poll_calls(&mut client.pool, now_ms),
+        let (now_ms, request) = (self.queue.now_ms, &write.request);
+        let lookup_ms = request.expires_at_ms + EXPIRY_GRACE_MS;
+        let (operators, wake_at_ms) = if now_ms < lookup_ms {
+            let lifetime_ms = request.created_ms..request.expires_at_ms;
+            (write
+                .attempts
+                .poll_write_calls(&mut client.pool, now_ms, lifetime_ms))
+            .unwrap_or((Vec::new(), lookup_ms))
+        } else {
+            write.attempts.poll_calls(&mut client.pool, now_ms)
         };
         write.next_poll_ms = wake_at_ms.max(self.queue.now_ms + 1);
         self.queue
