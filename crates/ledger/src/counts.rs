@@ -112,11 +112,9 @@ impl PendingCounts {
                 });
             });
         };
-        for (index, previous) in receipts.iterate_changes_since(savepoint) {
-            previous
-                .into_iter()
-                .for_each(|previous| add_changes(previous, -1));
-            add_changes(receipts.get_changed_record(index), 1);
+        for change in receipts.iterate_changes_since(savepoint) {
+            (change.previous.into_iter()).for_each(|previous| add_changes(previous, -1));
+            add_changes(change.current, 1);
         }
     }
 

@@ -1,6 +1,6 @@
 //! The keys of all accounts, which admission and the transport read without waiting for execution.
 
-use vidalia_merkle::RecordTree;
+use vidalia_merkle::{RecordChange, RecordTree};
 use vidalia_types::{AccountId, Height, INHERITED_LOCKS_KEY, PublicKey, SystemKey};
 
 use crate::{SigningKeys, records::AccountRecord, system_table::SystemView};
@@ -43,10 +43,13 @@ impl SignerKeys {
     pub(crate) fn apply_changes(&mut self, height: Height, accounts: &RecordTree<AccountRecord>) {
         let records = accounts.get_records();
         (self.recovery_prefixes).resize(records.len(), Default::default());
-        let changed_keys = accounts.iterate_changes().map(|(index, _)| {
-            self.recovery_prefixes[index] = get_recovery_prefix(&records[index]);
-            (AccountId(index as u32), get_signing_key(&records[index]))
-        });
+        let changed_keys =
+            accounts
+                .iterate_changes()
+                .map(|RecordChange { index, current, .. }| {
+                    self.recovery_prefixes[index] = get_recovery_prefix(current);
+                    (AccountId(index as u32), get_signing_key(current))
+                });
         (self.signing_keys).record_block(height, records.len(), changed_keys);
     }
 

@@ -7,7 +7,7 @@ use vidalia_types::{Hash, hash_parts};
 
 use crate::{
     CHUNK_LENGTH, hash_groups,
-    hashing::{BATCH_LENGTH, NODE_MESSAGE, hash_messages},
+    hashing::{BATCH_LENGTH, NODE_MESSAGE, append_hashes},
     large_array::{AddressRange, LargeArray},
     sparse::PAGE_LEVEL,
     try_map_tasks,
@@ -20,6 +20,9 @@ const TASK_NODES: usize = 1 << 14;
 const PARENT_BATCH_LENGTH: usize = 32;
 
 type Level = LargeArray<[u8; 32]>;
+
+/// The previous values of nodes of one level, in ascending order of index.
+pub(crate) type SavedNodes = Vec<(u32, Hash)>;
 
 /// The levels of a tree from `base_level` to the root.
 pub struct Levels {
@@ -204,77 +207,106 @@ impl Levels {
     /// Replaces or appends the base nodes at the ascending `indexes`, and updates their ancestors.
     /// `hash_base_nodes(batch, following, output)` appends the nodes at the indexes `batch` to
     /// `output`, and may prefetch for the indexes `following`. The ascending `page_roots` replace
-    /// nodes of `PAGE_LEVEL`.
+    /// nodes of `PAGE_LEVEL`. `saved` receives the overwritten nodes of each level.
     pub(crate) fn update(
         &mut self,
         mut indexes: Vec<usize>,
         page_roots: &[(usize, Hash)],
-        hash_base_nodes: impl FnMut(&[usize], &[usize], &mut Vec<Hash>),
+        mut saved: Option<&mut Vec<SavedNodes>>,
+        mut hash_base_nodes: impl FnMut(&[usize], &[usize], &mut Vec<Hash>),
     ) {
-        update_base_level(&mut self.levels[0], &indexes, hash_base_nodes);
-
-        let mut depth = 0;
-        while self.levels[depth].len() > 1 {
-            if depth + 1 == self.levels.len() {
-                self.levels.push(self.allocate_level(depth + 1, 0));
+        for depth in 0.. {
+            if depth == self.levels.len() {
+                self.levels.push(self.allocate_level(depth, 0));
             }
-            indexes.iter_mut().for_each(|index| *index /= 2);
-            indexes.dedup();
-            let (lower, upper) = self.levels.split_at_mut(depth + 1);
-            update_parents(&lower[depth], &mut upper[0], &indexes);
-            depth += 1;
+            let (lower, upper) = self.levels.split_at_mut(depth);
+            let mut writer = LevelWriter {
+                level: &mut upper[0],
+                saved: (saved.as_mut())
+                    .map(|saved| saved.push_mut(Vec::with_capacity(indexes.len()))),
+            };
+            match lower.last() {
+                None => writer.update_base_nodes(&indexes, &mut hash_base_nodes),
+                Some(children) => writer.update_parents(children, &indexes),
+            }
             if self.base_level as usize + depth == PAGE_LEVEL as usize && !page_roots.is_empty() {
-                (page_roots.iter()).for_each(|(index, root)| upper[0][*index] = root.0);
+                writer.store_nodes(page_roots.iter().copied());
                 indexes.extend(page_roots.iter().map(|(index, _)| index));
                 // The stable sort merges the two runs.
                 indexes.sort();
+                (writer.saved.iter_mut()).for_each(|saved| saved.sort_by_key(|node| node.0));
             }
+            if writer.level.len() <= 1 {
+                break;
+            }
+            indexes.iter_mut().for_each(|index| *index /= 2);
+            indexes.dedup();
         }
     }
 }
 
-/// Recomputes the nodes of `parents` at the ascending `indexes` from `children`.
-fn update_parents(children: &[[u8; 32]], parents: &mut Level, mut indexes: &[usize]) {
-    let (pairs, unpaired) = children.as_chunks::<2>();
-    (parents.len()..children.len().div_ceil(2)).for_each(|_| parents.push([0; 32]));
-    let parents = &mut **parents;
-    if let Some(paired_indexes) = indexes.strip_suffix(&[pairs.len()]) {
-        (parents[pairs.len()], indexes) = (unpaired[0], paired_indexes);
-    }
-    let mut messages = [NODE_MESSAGE; PARENT_BATCH_LENGTH];
-    for (batch_index, batch) in indexes.chunks(PARENT_BATCH_LENGTH).enumerate() {
-        let following = &indexes[batch_index * PARENT_BATCH_LENGTH + batch.len()..];
-        for (position, (index, message)) in batch.iter().zip(&mut messages).enumerate() {
-            message[1..].copy_from_slice(pairs[*index].as_flattened());
-            let next_index = *following.get(position).unwrap_or(index);
-            prefetch_index(pairs, next_index);
-            prefetch_index(&*parents, next_index);
-        }
-        for (index, hash) in batch.iter().zip(hash_messages(&messages[..batch.len()])) {
-            parents[*index] = hash.0;
-        }
-    }
+/// Updates one level. It saves a node when it overwrites it, which costs no further cache miss.
+struct LevelWriter<'a> {
+    level: &'a mut Level,
+    saved: Option<&'a mut SavedNodes>,
 }
 
-fn update_base_level(
-    level: &mut Level,
-    mut indexes: &[usize],
-    mut hash_nodes: impl FnMut(&[usize], &[usize], &mut Vec<Hash>),
-) {
-    let mut hashes = Vec::with_capacity(BATCH_LENGTH);
-    while !indexes.is_empty() {
-        let batch;
-        (batch, indexes) = indexes.split_at(indexes.len().min(BATCH_LENGTH));
-        // The destinations arrive in the cache while the batch is hashed.
-        (batch.iter()).for_each(|index| prefetch_index(&**level, *index));
-        let following = &indexes[..indexes.len().min(BATCH_LENGTH)];
-        hashes.clear();
-        hash_nodes(batch, following, &mut hashes);
-        for (index, hash) in batch.iter().zip(&hashes) {
-            match level.get_mut(*index) {
-                Some(node) => *node = hash.0,
-                None => level.push(hash.0),
+impl LevelWriter<'_> {
+    /// Replaces or appends the ascending `nodes`.
+    #[inline]
+    fn store_nodes(&mut self, mut nodes: impl Iterator<Item = (usize, Hash)>) {
+        let level = &mut **self.level;
+        while let Some((index, hash)) = nodes.next() {
+            let Some(node) = level.get_mut(index) else {
+                self.level.push(hash.0);
+                return nodes.for_each(|(_, hash)| self.level.push(hash.0));
+            };
+            if let Some(saved) = &mut self.saved {
+                saved.push((index as u32, Hash(*node)));
             }
+            *node = hash.0;
+        }
+    }
+
+    /// Recomputes the nodes at the ascending `indexes` from `children`.
+    fn update_parents(&mut self, children: &[[u8; 32]], indexes: &[usize]) {
+        let (pairs, unpaired) = children.as_chunks::<2>();
+        let paired_indexes = indexes.strip_suffix(&[pairs.len()]).unwrap_or(indexes);
+        let mut messages = [NODE_MESSAGE; PARENT_BATCH_LENGTH];
+        let mut hashes = Vec::with_capacity(PARENT_BATCH_LENGTH);
+        for (batch_index, batch) in paired_indexes.chunks(PARENT_BATCH_LENGTH).enumerate() {
+            let following = &indexes[batch_index * PARENT_BATCH_LENGTH + batch.len()..];
+            let parents = &**self.level;
+            for (position, (index, message)) in batch.iter().zip(&mut messages).enumerate() {
+                message[1..].copy_from_slice(pairs[*index].as_flattened());
+                let next_index = *following.get(position).unwrap_or(index);
+                prefetch_index(pairs, next_index);
+                prefetch_index(parents, next_index);
+            }
+            append_hashes(&messages[..batch.len()], &mut hashes);
+            self.store_nodes(batch.iter().copied().zip(hashes.drain(..)));
+        }
+        let unpaired_index = indexes[paired_indexes.len()..].iter().copied();
+        self.store_nodes(unpaired_index.zip(unpaired.iter().copied().map(Hash)));
+    }
+
+    fn update_base_nodes(
+        &mut self,
+        mut indexes: &[usize],
+        mut hash_nodes: impl FnMut(&[usize], &[usize], &mut Vec<Hash>),
+    ) {
+        let mut hashes = Vec::with_capacity(BATCH_LENGTH);
+        while !indexes.is_empty() {
+            let batch;
+            (batch, indexes) = indexes.split_at(indexes.len().min(BATCH_LENGTH));
+            // The destinations arrive in the cache while the batch is hashed.
+            (batch.iter()).for_each(|index| prefetch_index(&**self.level, *index));
+            hash_nodes(
+                batch,
+                &indexes[..indexes.len().min(BATCH_LENGTH)],
+                &mut hashes,
+            );
+            self.store_nodes(batch.iter().copied().zip(hashes.drain(..)));
         }
     }
 }

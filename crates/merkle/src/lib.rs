@@ -37,7 +37,7 @@ pub use log_tree::{LogTree, LogView};
 pub use packed_tree::PackedTree;
 pub use parallel::{join_tasks, try_map_tasks, try_pipeline_tasks};
 pub use persistent_tree::PersistentTree;
-pub use record_tree::{RecordTree, Savepoint};
+pub use record_tree::{RecordChange, RecordTree, Savepoint};
 pub use sparse::{CHUNK_LENGTH, CHUNK_LEVEL, ChunkMask, PAGE_LENGTH, SparseChunk};
 pub use subtree::Subtree;
 pub use undo::UndoValue;

@@ -72,7 +72,7 @@ impl LogTree {
         self.tail
             .drain(..self.tail.len() >> base_level << base_level);
         let indexes = (first_group..first_group + groups.len()).collect();
-        self.levels.update(indexes, &[], |batch, _, output| {
+        self.levels.update(indexes, &[], None, |batch, _, output| {
             output.extend(batch.iter().map(|index| groups[index - first_group]));
         });
     }

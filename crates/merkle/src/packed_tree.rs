@@ -65,7 +65,7 @@ impl<L: Record, V: FromBytes + IntoBytes + Immutable + Unaligned + Copy> PackedT
         let mut indexes = Vec::from_iter(overwritten.chain(previous_count..leaf_count));
         indexes.dedup();
         let mut messages = Vec::new();
-        self.levels.update(indexes, &[], |batch, _, output| {
+        self.levels.update(indexes, &[], None, |batch, _, output| {
             messages.clear();
             messages.extend(
                 batch

@@ -45,16 +45,6 @@ pub(crate) struct UndoLog<R> {
     generations: VecDeque<Generation<R>>,
 }
 
-/// Returns the positions in `entries` of the first entry with each index, in order of index.
-pub(crate) fn sort_first_entries<R>(entries: &[(u32, R)]) -> impl Iterator<Item = usize> {
-    let mut keys: Vec<u64> = (entries.iter().zip(0..))
-        .map(|((index, _), position)| u64::from(*index) << 32 | position)
-        .collect();
-    keys.sort_unstable();
-    keys.dedup_by_key(|key| *key >> 32);
-    keys.into_iter().map(|key| key as u32 as usize)
-}
-
 /// Returns the entry of the earliest of `runs` for each index.
 fn merge_runs<R: Copy>(runs: &[Run<R>]) -> Run<R> {
     let mut entries: Vec<_> = runs.iter().flatten().collect();

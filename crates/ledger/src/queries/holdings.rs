@@ -50,16 +50,16 @@ pub(super) fn apply_changes(shards: &mut Vec<Shard>, changes: impl IntoIterator<
 }
 
 fn iterate_changes(receipts: &ReceiptTree) -> impl Iterator<Item = Change> {
-    receipts.iterate_changes().flat_map(|(index, previous)| {
-        let removals = previous
+    receipts.iterate_changes().flat_map(|change| {
+        let removals = change
+            .previous
             .into_iter()
             .flat_map(iterate_accounts)
             .map(|account| (account, false));
-        let insertions =
-            iterate_accounts(receipts.get_changed_record(index)).map(|account| (account, true));
+        let insertions = iterate_accounts(change.current).map(|account| (account, true));
         (removals.chain(insertions)).map(move |(account, is_member)| Change {
             account,
-            id: index as u32,
+            id: change.index as u32,
             is_member,
         })
     })

@@ -41,7 +41,7 @@ impl RecentChanges {
             self.blocks.pop_front();
         }
         let (height, block_count) = (block.height.0 as u32, self.blocks.len() as u32 - 1);
-        for (index, _) in receipts.iterate_changes() {
+        for index in receipts.iterate_changes().map(|change| change.index) {
             let shard = &mut self.shards[index % SHARD_COUNT];
             let is_outdated = |entry: &mut (u32, u32)| height.wrapping_sub(entry.1) >= block_count;
             while shard.pop_front_if(is_outdated).is_some() {}

@@ -2,14 +2,16 @@
 
 use std::collections::VecDeque;
 
-use vidalia_types::{Hash, TreeHead};
+use vidalia_types::TreeHead;
+
+use crate::levels::SavedNodes;
 
 /// Each list is in ascending order of the index.
 pub(super) struct Commit<U> {
     pub previous_head: TreeHead,
     pub records: Vec<(u32, U)>,
     /// From the base level upward.
-    pub nodes: Vec<Vec<(u32, Hash)>>,
+    pub nodes: Vec<SavedNodes>,
 }
 
 pub(super) struct RecentCommits<U> {

@@ -1,6 +1,7 @@
 //! A mutable array of records under an incrementally updated tree.
 
 mod commits;
+mod journal;
 mod past;
 mod pruning;
 mod recent;
@@ -10,17 +11,21 @@ use std::{convert::Infallible, ops::Range};
 use prefetch_index::prefetch_index;
 use vidalia_types::TreeHead;
 
-use self::commits::RecentCommits;
+pub use self::journal::RecordChange;
+use self::{
+    commits::{Commit, RecentCommits},
+    journal::{Overwrite, iterate_net_overwrites},
+};
 use crate::{
     CHUNK_LENGTH, CHUNK_LEVEL, Levels, Record, SparseChunk, TreeView, compute_root, hash_groups,
     hash_records,
     hashing::hash_messages,
     large_array::LargeArray,
-    levels::store_hashes,
+    levels::{SavedNodes, store_hashes},
     sparse::PAGE_LEVEL,
     subtree::Nodes,
     try_map_tasks,
-    undo::{UndoLog, UndoValue, sort_first_entries},
+    undo::{UndoLog, UndoValue},
     view::MIN_PAGE_LEVEL,
 };
 
@@ -71,8 +76,8 @@ pub struct RecordTree<R, U = R> {
     levels: Levels,
     max_base_nodes: usize,
     committed_count: usize,
-    /// The index and previous value of each uncommitted overwrite, in order.
-    journal: Vec<(u32, R)>,
+    /// Oldest first.
+    journal: Vec<Overwrite<R>>,
     undo_log: UndoLog<U>,
     recent_commits: RecentCommits<U>,
     /// The allocation of the next view.
@@ -219,7 +224,11 @@ impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
     #[inline]
     pub fn set_record(&mut self, index: usize, record: R) {
         let previous = self.replace_record(index, record);
-        self.journal.push((index as u32, previous));
+        self.journal.push(Overwrite {
+            index: index as u32,
+            previous,
+            current: record,
+        });
     }
 
     pub fn push_record(&mut self, record: R) {
@@ -238,7 +247,9 @@ impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
     /// Reverts the changes since `savepoint`, which is not older than the last commit.
     pub fn roll_back(&mut self, savepoint: Savepoint) {
         for position in (savepoint.journal_length..self.journal.len()).rev() {
-            let (index, previous) = self.journal[position];
+            let Overwrite {
+                index, previous, ..
+            } = self.journal[position];
             self.replace_record(index as usize, previous);
         }
         self.journal.truncate(savepoint.journal_length);
@@ -247,42 +258,50 @@ impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
 
     /// Frees what only `roll_back` needs, which invalidates all savepoints.
     pub fn release_savepoints(&mut self) {
-        (self.journal).retain(|(index, _)| (*index as usize) < self.committed_count);
+        (self.journal).retain(|entry| (entry.index as usize) < self.committed_count);
     }
 
     /// Invalidates all savepoints, and makes each `iterate_changes` take linear time.
     pub fn sort_changes(&mut self) {
-        let positions = sort_first_entries(&self.journal);
-        self.journal = positions.map(|position| self.journal[position]).collect();
+        let entries = iterate_net_overwrites(&self.journal);
+        self.journal = Vec::from_iter(entries.map(|(first, last)| Overwrite {
+            current: last.current,
+            ..*first
+        }));
     }
 
     /// Iterates over the index of each overwrite since the last `commit` or `release_savepoints`.
     pub fn iterate_overwrites(&self) -> impl Iterator<Item = u32> {
-        self.journal.iter().map(|(index, _)| *index)
+        self.journal.iter().map(|entry| entry.index)
     }
 
-    /// Iterates in ascending order over the indexes that changed since the last commit, each with
-    /// its committed record; `None` for an appended one.
-    pub fn iterate_changes(&self) -> impl Iterator<Item = (usize, Option<&R>)> {
+    /// Iterates over the changes since the last commit, in ascending order of index.
+    pub fn iterate_changes(&self) -> impl Iterator<Item = RecordChange<'_, R>> {
         self.iterate_changes_since(Savepoint {
             journal_length: 0,
             record_count: self.committed_count,
         })
     }
 
-    /// Like `iterate_changes`, with the records as they were at `savepoint`.
+    /// Like `iterate_changes`, for the changes since `savepoint`.
     pub fn iterate_changes_since(
         &self,
         savepoint: Savepoint,
-    ) -> impl Iterator<Item = (usize, Option<&R>)> {
-        let (journal, count) = (
-            &self.journal[savepoint.journal_length..],
-            savepoint.record_count,
-        );
-        let overwritten = (sort_first_entries(journal).map(|position| &journal[position]))
-            .map(|(index, previous)| (*index as usize, Some(previous)))
-            .take_while(move |(index, _)| *index < count);
-        overwritten.chain((count..self.records.len()).map(|index| (index, None)))
+    ) -> impl Iterator<Item = RecordChange<'_, R>> {
+        let overwritten = iterate_net_overwrites(&self.journal[savepoint.journal_length..])
+            .map(|(first, last)| RecordChange {
+                index: first.index as usize,
+                previous: Some(&first.previous),
+                current: &last.current,
+            })
+            .take_while(move |change| change.index < savepoint.record_count);
+        overwritten.chain(
+            (savepoint.record_count..self.records.len()).map(|index| RecordChange {
+                index,
+                previous: None,
+                current: &self.records[index],
+            }),
+        )
     }
 
     /// Rehashes the groups that changed since the last commit, and their ancestors.
@@ -321,7 +340,10 @@ impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
         let base_level = self.levels.get_base_level();
         let mut run = Vec::with_capacity(self.journal.len());
         let (mut groups, mut pages) = (Vec::with_capacity(self.journal.len()), Vec::new());
-        for (index, previous) in self.iterate_changes() {
+        for RecordChange {
+            index, previous, ..
+        } in self.iterate_changes()
+        {
             run.extend(previous.map(|previous| (index as u32, U::from_record(previous))));
             match self.find_sparse_chunk(index) {
                 Some(_) => pages.push(index >> PAGE_LEVEL),
@@ -330,8 +352,16 @@ impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
         }
         groups.dedup();
         pages.dedup();
-        self.save_recent_state(&run, &groups, &pages);
-        self.rehash_groups(groups, &self.hash_sparse_pages(&pages));
+        let previous_head = self.get_head();
+        if let Some(nodes) = self.rehash_groups(groups, &self.hash_sparse_pages(&pages)) {
+            let records = run.clone();
+            (self.recent_commits.commits).push_back(Commit {
+                previous_head,
+                records,
+                nodes,
+            });
+            self.keep_recent_states(self.recent_commits.max_count);
+        }
         self.undo_log.add_run(run);
     }
 
@@ -352,15 +382,20 @@ impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
         }
     }
 
-    fn rehash_groups(&mut self, groups: Vec<usize>, page_roots: &Nodes) {
+    /// Returns the overwritten nodes if recent states are kept.
+    fn rehash_groups(&mut self, groups: Vec<usize>, page_roots: &Nodes) -> Option<Vec<SavedNodes>> {
+        let mut saved = (self.recent_commits.max_count > 0).then(Vec::new);
         let base_level = self.levels.get_base_level();
         let records = &*self.records;
         let get_range =
             |group: &usize| group << base_level..records.len().min((group + 1) << base_level);
         let records_per_line = (CACHE_LINE_BYTES / size_of::<R>()).max(1);
         let mut messages = Vec::new();
-        self.levels
-            .update(groups, page_roots, |batch, following, output| {
+        self.levels.update(
+            groups,
+            page_roots,
+            saved.as_mut(),
+            |batch, following, output| {
                 for range in following.iter().map(get_range) {
                     (range.step_by(records_per_line))
                         .for_each(|index| prefetch_index(records, index));
@@ -371,7 +406,9 @@ impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
                 }
                 // Only the last group can be incomplete, so pairs never span two groups.
                 *output = hash_groups(hash_messages(&messages).collect(), base_level);
-            });
+            },
+        );
+        saved
     }
 
     fn assert_committed(&self) {

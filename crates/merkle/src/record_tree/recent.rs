@@ -3,8 +3,8 @@
 
 use vidalia_types::{Hash, TreeHead};
 
-use super::{RecordTree, commits::Commit};
-use crate::{Record, Subtree, sparse::PAGE_LEVEL, undo::UndoValue};
+use super::RecordTree;
+use crate::{Record, Subtree, undo::UndoValue};
 
 fn find_entry<T: Copy>(entries: &[(u32, T)], index: usize) -> Option<T> {
     let position = entries.binary_search_by_key(&index, |entry| entry.0 as usize);
@@ -18,40 +18,6 @@ impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
         let recent = &mut self.recent_commits;
         recent.max_count = max_count;
         (recent.commits).drain(..recent.commits.len().saturating_sub(max_count));
-    }
-
-    /// Call it before the ascending base nodes `groups` and sparse `pages` are rehashed.
-    pub(super) fn save_recent_state(
-        &mut self,
-        records: &[(u32, U)],
-        groups: &[usize],
-        pages: &[usize],
-    ) {
-        if self.recent_commits.max_count == 0 {
-            return;
-        }
-        let (base_level, mut indexes) = (self.levels.get_base_level(), groups.to_vec());
-        let levels = (self.levels.iterate_upper_levels(base_level)).zip(base_level..);
-        let nodes = Vec::from_iter(levels.map(|(nodes, level)| {
-            if level == PAGE_LEVEL && !pages.is_empty() {
-                indexes.extend(pages);
-                indexes.sort();
-            }
-            indexes.dedup();
-            let existing = &indexes[..indexes.partition_point(|index| *index < nodes.len())];
-            let saved = existing
-                .iter()
-                .map(|index| (*index as u32, Hash(nodes[*index])));
-            let saved = Vec::from_iter(saved);
-            indexes.iter_mut().for_each(|index| *index /= 2);
-            saved
-        }));
-        self.recent_commits.commits.push_back(Commit {
-            previous_head: self.get_head(),
-            records: records.to_vec(),
-            nodes,
-        });
-        self.keep_recent_states(self.recent_commits.max_count);
     }
 
     /// Returns the position of the first commit after the state with `head`.
