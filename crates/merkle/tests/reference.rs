@@ -6,8 +6,8 @@ use std::{convert::Infallible, sync::Arc};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vidalia_merkle::{
-    CHUNK_LENGTH, ChunkMask, Frontier, Levels, LogTree, Record, RecordTree, SparseChunk, TreeView,
-    append_path, compute_root, hash_leaves,
+    CHUNK_LENGTH, ChunkMask, Frontier, Levels, LogTree, Record, RecordChange, RecordTree,
+    SparseChunk, TreeView, append_path, compute_root, hash_leaves,
 };
 use vidalia_types::{Hash, hash_leaf, hash_node, hash_parts};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
@@ -455,5 +455,31 @@ fn hash_records_that_are_appended_before_the_first_commit() {
         tree.commit();
         let leaf_hashes = vidalia_merkle::hash_records(0, &values);
         assert_eq!(tree.get_head(), vidalia_merkle::compute_head(leaf_hashes));
+    }
+}
+
+#[test]
+fn list_the_net_changes_since_a_savepoint() {
+    for seed in 0..200 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut values = Vec::from_iter((0..10).map(Value));
+        let (mut tree, committed) = (build_tree(&values), values.clone());
+        change_randomly(&mut rng, 20, &mut tree, &mut values);
+        let (savepoint, saved) = (tree.create_savepoint(), values.clone());
+        change_randomly(&mut rng, 20, &mut tree, &mut values);
+        let reverted = tree.create_savepoint();
+        change_randomly(&mut rng, 5, &mut tree, &mut values.clone());
+        tree.roll_back(reverted);
+        let check_changes = |changes: Vec<RecordChange<Value>>, earlier: &[Value]| {
+            let actual =
+                (changes.iter()).map(|change| (change.index, change.previous, change.current));
+            let expected = (values.iter().enumerate())
+                .map(|(index, value)| (index, earlier.get(index), value))
+                .filter(|(_, previous, value)| *previous != Some(value));
+            assert!(actual.eq(expected), "seed {seed}");
+        };
+        check_changes(tree.iterate_changes_since(savepoint).collect(), &saved);
+        tree.sort_changes();
+        check_changes(tree.iterate_changes().collect(), &committed);
     }
 }
