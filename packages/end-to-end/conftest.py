@@ -13,8 +13,9 @@ from programs import (
 )
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
+    """The tests of a module share it in any order, so each needs its own receipts."""
     with start_devnet(tmp_path_factory.mktemp("devnet")) as cluster:
         yield cluster
 
@@ -27,7 +28,7 @@ def applications(tmp_path_factory: pytest.TempPathFactory) -> dict[str, Applicat
     }
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def page_file(devnet: Devnet) -> Path:
     path = devnet.directory.with_name("index.html")
     script = PACKAGES_DIRECTORY.with_name("scripts") / "build-page"

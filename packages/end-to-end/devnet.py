@@ -7,6 +7,7 @@ import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
 
 from programs import JsonObject, run_command, run_json_command
@@ -47,6 +48,7 @@ class Devnet:
         return run_json_command(self.binary, *arguments, *options, "--json")
 
 
+@cache
 def build_binary() -> str:
     # With the features of the whole workspace, the build shares the libraries of `cargo test`.
     command = [

@@ -13,18 +13,11 @@ from pathlib import Path
 import httpx
 import pytest
 
-from devnet import Devnet, start_devnet
+from devnet import Devnet
 from gateway import TOKEN, Gateway, start_gateway, start_receiver, wait_until
 from operator_proxy import build_refusal, forward_call, start_proxy
 from programs import PACKAGES_DIRECTORY, JsonObject, run_command
 from test_borrowing_base import approve_change
-
-
-@pytest.fixture(scope="module")
-def devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
-    """Each test has its own accounts. Receipt `i` is held by account `i % 100`."""
-    with start_devnet(tmp_path_factory.mktemp("devnet")) as cluster:
-        yield cluster
 
 
 @pytest.fixture

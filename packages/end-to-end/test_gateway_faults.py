@@ -10,7 +10,6 @@ from pathlib import Path
 from threading import Event
 
 import httpx
-import pytest
 
 from byzantine_proxies import start_proxies
 from devnet import Devnet, start_devnet
@@ -20,12 +19,6 @@ from programs import JsonObject
 from test_borrowing_base import approve_change
 
 SHORT_TIMEOUT = "--timeout-seconds=4"
-
-
-@pytest.fixture(scope="module")
-def devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
-    with start_devnet(tmp_path_factory.mktemp("devnet")) as cluster:
-        yield cluster
 
 
 @contextmanager
