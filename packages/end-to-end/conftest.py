@@ -1,3 +1,4 @@
+import os
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -21,10 +22,22 @@ def devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
 
 
 @pytest.fixture(scope="session")
-def applications(tmp_path_factory: pytest.TempPathFactory) -> dict[str, Application]:
+def artifact_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    """The directory of the packed packages, which all workers of one run share."""
+    directory = tmp_path_factory.getbasetemp()
+    return (directory.parent if "PYTEST_XDIST_WORKER" in os.environ else directory) / "artifacts"
+
+
+@pytest.fixture(scope="session")
+def applications(
+    tmp_path_factory: pytest.TempPathFactory, artifact_directory: Path
+) -> dict[str, Application]:
+    create_directory = tmp_path_factory.mktemp
     return {
-        "javascript": install_javascript_package(tmp_path_factory.mktemp("javascript")),
-        "python": install_python_package(tmp_path_factory.mktemp("python")),
+        "javascript": install_javascript_package(
+            artifact_directory, create_directory("javascript")
+        ),
+        "python": install_python_package(artifact_directory, create_directory("python")),
     }
 
 

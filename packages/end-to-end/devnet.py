@@ -9,6 +9,7 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from functools import cache
 from pathlib import Path
+from threading import Lock
 
 from programs import JsonObject, run_command, run_json_command
 
@@ -21,6 +22,8 @@ _PORT_COUNT = 4 * _MAX_OPERATOR_COUNT + 1
 _CANDIDATE_PORTS = range(10_000, 20_000, 50)
 """The ranges of `PortRange` in crates/devnet, which reserves them in the same way."""
 _START_TIMEOUT_S = 120
+_KEY_FILE_LOCK = Lock()
+"""`devnet-key` fails if another process replaces its output file meanwhile."""
 
 
 @dataclass(frozen=True)
@@ -39,7 +42,8 @@ class Devnet:
     def write_key_file(self, account: int) -> Path:
         path = self.directory.with_name(f"account-{account}.key")
         options = ["--directory", self.directory, "--account", account, "--output", path]
-        run_command(self.binary, "devnet-key", *options)
+        with _KEY_FILE_LOCK:
+            run_command(self.binary, "devnet-key", *options)
         return path
 
     def run_as_account(self, account: int, *arguments: object) -> JsonObject:

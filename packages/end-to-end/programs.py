@@ -69,31 +69,41 @@ class Application:
         return run_command(self.interpreter, path, directory=self.directory)
 
 
-def _pack_package(*command: object) -> None:
-    """Packing writes into the source directory, so the workers of pytest-xdist take turns."""
-    with (PACKAGES_DIRECTORY / "package.json").open() as lock_file:
+def _pack_package(name: str, artifact_directory: Path, *command: object) -> Path:
+    """Returns the artifact of package `name`. The last option of `command` takes a directory.
+
+    The first worker of pytest-xdist runs `command`, and the others wait for it.
+    """
+    output_directory = artifact_directory / name
+    output_directory.mkdir(parents=True, exist_ok=True)
+    with output_directory.with_suffix(".lock").open("w") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
-        run_command(*command)
+        if not any(output_directory.iterdir()):
+            run_command(*command, output_directory)
+    [artifact] = output_directory.iterdir()
+    return artifact
 
 
-def install_npm_package(workspace: str, directory: Path) -> None:
-    _pack_package("npm", "pack", "--workspace", workspace, "--pack-destination", directory)
+def install_npm_package(workspace: str, artifact_directory: Path, directory: Path) -> None:
+    command = ["npm", "pack", "--workspace", workspace, "--pack-destination"]
+    artifact = _pack_package(workspace, artifact_directory, *command)
     (directory / "package.json").write_text("{}")
-    run_command("npm", "install", *directory.glob("*.tgz"), directory=directory)
+    run_command("npm", "install", artifact, directory=directory)
 
 
-def install_javascript_package(directory: Path) -> Application:
+def install_javascript_package(artifact_directory: Path, directory: Path) -> Application:
     shutil.copytree(PACKAGES_DIRECTORY / "javascript/examples", directory, dirs_exist_ok=True)
-    install_npm_package("javascript", directory)
+    install_npm_package("javascript", artifact_directory, directory)
     return Application(directory, "node", ".mjs")
 
 
-def install_python_package(directory: Path) -> Application:
+def install_python_package(artifact_directory: Path, directory: Path) -> Application:
     shutil.copytree(PACKAGES_DIRECTORY / "python/examples", directory, dirs_exist_ok=True)
-    _pack_package(sys.executable, "-m", "pip", "wheel", "--no-deps", "-w", directory, "./python")
+    command = [sys.executable, "-m", "pip", "wheel", "--no-deps", "./python", "--wheel-dir"]
+    wheel_file = _pack_package("python", artifact_directory, *command)
     run_command(sys.executable, "-m", "venv", directory / "environment")
     interpreter = str(directory / "environment/bin/python")
-    run_command(interpreter, "-m", "pip", "install", *directory.glob("*.whl"))
+    run_command(interpreter, "-m", "pip", "install", wheel_file)
     return Application(directory, interpreter, ".py")
 
 

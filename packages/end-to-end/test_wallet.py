@@ -11,8 +11,10 @@ from programs import install_npm_package, run_command
 
 @pytest.mark.skipif("VIDALIA_SKIP_BROWSER" in os.environ, reason="needs Chromium")
 @pytest.mark.parametrize("suite", ["day", "faults", "orders", "outage", "warehouses"])
-def test_use_the_wallet(tmp_path: Path, monkeypatch: pytest.MonkeyPatch, suite: str) -> None:
-    install_npm_package("web", tmp_path)
+def test_use_the_wallet(
+    artifact_directory: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, suite: str
+) -> None:
+    install_npm_package("web", artifact_directory, tmp_path)
     with start_devnet(tmp_path) as devnet:
         options = ["--wallet", "--registry", devnet.registry_file, "--output", "wallet.html"]
         run_command("npx", "--no", "--", "vidalia-page", *options, directory=tmp_path)
