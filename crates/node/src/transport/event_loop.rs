@@ -287,7 +287,7 @@ impl EventLoop {
         self.recent_losses.record_losses(peers, now);
     }
 
-    fn enforce_memory_budget(&mut self, now: Instant) {
+    pub(super) fn enforce_memory_budget(&mut self, now: Instant) {
         let elapsed = now - std::mem::replace(&mut self.memory_sampled_at, now);
         (self.links.values_mut()).for_each(|link| link.sample_memory(elapsed));
         let usages = self

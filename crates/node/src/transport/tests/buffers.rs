@@ -50,10 +50,12 @@ fn limit_queued_responses_of_all_peers_together_but_keep_broadcasts() {
     let (mut network, _socket) = start_alone(33);
     let message = TestMessage(Channel::Lane, vec![0; 4_000_000]);
     let mut count_dropped_messages = |recipients: Vec<Recipient>| {
+        let transport = &mut network.endpoints[0].transport;
         for to in recipients {
-            (network.endpoints[0].transport).queue_message(to, message.clone());
+            transport.queue_message(to, message.clone());
         }
-        network.run_for(Duration::from_millis(300));
+        // A whole turn of the event loop would also drop the frames older than `FRAME_LIFETIME`.
+        transport.event_loop.enforce_memory_budget(Instant::now());
         network
             .get_counters(0, Channel::Lane)
             .dropped_messages
