@@ -89,18 +89,29 @@ fn commit_batch(harness: &mut Harness, batch: &Batch) {
     harness.run_until_idle();
 }
 
+/// The measurements of the last 15 s of `run_busy_lane`.
+#[derive(Debug, Default)]
+struct LaneUsage {
+    bytes_per_ms: u64,
+    /// The longest queue of the link.
+    max_delay_ms: u64,
+    /// The most bytes of admitted requests that were in no batch.
+    max_backlog_bytes: usize,
+}
+
 /// Offers 600 kB/s for 20 s to the lane of one of 100 operators, whose link carries
-/// `link_bytes_per_ms` to each peer. Returns the bytes per ms and the longest queue of the last 15 s.
-fn run_busy_lane(link_bytes_per_ms: u64) -> (u64, u64) {
+/// `link_bytes_per_ms` to each peer.
+fn run_busy_lane(link_bytes_per_ms: u64) -> LaneUsage {
     let mut harness = Harness::start_with_members(1, 100);
-    let (mut idle_ms, mut sent_bytes, mut max_delay_ms) = (0, 0, 0);
+    let mut usage = LaneUsage::default();
+    let (mut idle_ms, mut sent_bytes, mut backlog_bytes) = (0, 0, 0);
     let (mut echoes, mut echo_delay_ms) = (VecDeque::new(), 0);
     for step in 0..2_000 {
         let now_ms = harness.now.monotonic_ms;
         if harness.consensus.compute_admission_budget(harness.now) > 0 {
-            harness
-                .consensus
-                .submit_request(&build_request(step, 5_870));
+            let request = build_request(step, 5_870);
+            harness.consensus.submit_request(&request);
+            backlog_bytes += request.len();
         }
         harness.advance_time(10);
         for body in harness.take_sent(Some) {
@@ -109,6 +120,8 @@ fn run_busy_lane(link_bytes_per_ms: u64) -> (u64, u64) {
                 Body::Batch(batch) => {
                     idle_ms += batch.payload.len() as u64 / link_bytes_per_ms;
                     sent_bytes += u64::from(step >= 500) * batch.payload.len() as u64;
+                    let requests = split_payload(&batch.payload).flatten();
+                    backlog_bytes -= requests.map(<[u8]>::len).sum::<usize>();
                     commit_batch(&mut harness, &batch);
                 }
                 Body::Progress(_) => echoes.push_back((idle_ms, idle_ms - now_ms)),
@@ -127,18 +140,29 @@ fn run_busy_lane(link_bytes_per_ms: u64) -> (u64, u64) {
             ..Progress::default()
         };
         harness.deliver_message(2 + step as u16 % 20, Body::Progress(progress));
-        max_delay_ms = max_delay_ms.max(u64::from(step >= 500) * idle_ms.saturating_sub(now_ms));
+        if step >= 500 {
+            usage.max_delay_ms = usage.max_delay_ms.max(idle_ms.saturating_sub(now_ms));
+            usage.max_backlog_bytes = usage.max_backlog_bytes.max(backlog_bytes);
+        }
     }
-    (sent_bytes / 15_000, max_delay_ms)
+    usage.bytes_per_ms = sent_bytes / 15_000;
+    usage
 }
 
 #[test]
 fn pace_busy_lane_by_its_link() {
-    let (bytes_per_ms, max_delay_ms) = run_busy_lane(250);
+    let usage = run_busy_lane(250);
     assert!(
-        bytes_per_ms >= 175 && max_delay_ms <= 250,
-        "{bytes_per_ms} B/ms, {max_delay_ms} ms"
+        usage.bytes_per_ms >= 175 && usage.max_delay_ms <= 250,
+        "{usage:?}"
     );
-    let (bytes_per_ms, _) = run_busy_lane(10_000);
-    assert!(bytes_per_ms >= 590, "{bytes_per_ms} B/ms");
+    let usage = run_busy_lane(10_000);
+    assert!(usage.bytes_per_ms >= 590, "{usage:?}");
+}
+
+#[test]
+fn limit_backlog_of_busy_lane_by_its_link() {
+    // The link sends the backlog within 1.5 s.
+    let usage = run_busy_lane(250);
+    assert!(usage.max_backlog_bytes <= 250 * 1_500, "{usage:?}");
 }
