@@ -23,6 +23,7 @@ use crate::{
     failover::{
         Plan, Traffic, WRITE_WAIT_MS,
         driver::{Exchange, Verdict},
+        retain_if_any,
     },
     tally::Tally,
     transport::{Call, Reply, parse_binary},
@@ -66,6 +67,13 @@ struct Submission<'a, 'b, F> {
 }
 
 impl<F: FnMut(usize, SubmitResult)> Submission<'_, '_, F> {
+    /// Returns the driver's times from the submission to `expires_at_ms`. A request that was submitted
+    /// after its expiry only looks for its result, and has none.
+    fn find_lifetime_ms(&self, expires_at_ms: u64) -> Option<Range<u64>> {
+        let (unix_ms, driver_ms) = self.start_times_ms;
+        Some(driver_ms..driver_ms.saturating_add(expires_at_ms.checked_sub(unix_ms)?))
+    }
+
     fn close_request(&mut self, index: usize) {
         self.is_resolved[index] = true;
         self.remaining_count -= 1;
@@ -181,7 +189,12 @@ fn parse_statuses(
 impl<F: FnMut(usize, SubmitResult)> Exchange for Submission<'_, '_, F> {
     fn build_call(&mut self, operator: usize) -> Call {
         let is_open = |index: &usize| !self.is_resolved[*index];
-        let indexes: Vec<usize> = (0..self.requests.len()).filter(is_open).collect();
+        let mut indexes: Vec<usize> = (0..self.requests.len()).filter(is_open).collect();
+        // One request that expires in the lane would delay the acknowledgments of all others.
+        retain_if_any(&mut indexes, |index| {
+            (self.find_lifetime_ms(self.requests[*index].expires_at_ms))
+                .is_none_or(|lifetime_ms| !self.client.shared.driver.is_expiring(lifetime_ms))
+        });
         let requests = indexes.iter().map(|index| &self.requests[*index].bytes);
         let (route, payload) = match &self.proof_request {
             None => {
@@ -231,13 +244,10 @@ impl<F: FnMut(usize, SubmitResult)> Exchange for Submission<'_, '_, F> {
         self.remaining_count == 0
     }
 
-    /// A request that was submitted after its expiry only looks for its result, and has no lifetime.
     fn get_lifetime_ms(&self) -> Option<Range<u64>> {
         let open_requests = (self.requests.iter().zip(&self.is_resolved))
             .filter_map(|(request, is_resolved)| (!is_resolved).then_some(request));
-        let expiry_ms = open_requests.map(|request| request.expires_at_ms).max()?;
-        let (unix_ms, driver_ms) = self.start_times_ms;
-        Some(driver_ms..driver_ms.saturating_add(expiry_ms.checked_sub(unix_ms)?))
+        self.find_lifetime_ms(open_requests.map(|request| request.expires_at_ms).max()?)
     }
 }
 

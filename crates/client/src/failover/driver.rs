@@ -180,6 +180,11 @@ impl Driver {
         *self.statistics.lock()
     }
 
+    /// Returns whether a request that is valid during `lifetime_ms` should be in no further call.
+    pub fn is_expiring(&self, lifetime_ms: Range<u64>) -> bool {
+        self.pool.lock().is_expiring(self.get_now_ms(), lifetime_ms)
+    }
+
     /// Records that an earlier reply of `operator` has proved false.
     pub fn record_failure(&self, operator: usize) {
         self.statistics.lock().failure_count += 1;

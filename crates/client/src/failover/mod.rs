@@ -8,4 +8,5 @@ mod policy;
 mod pool;
 
 pub use policy::{Attempts, CallResult, Plan, WRITE_WAIT_MS};
+pub(crate) use pool::retain_if_any;
 pub use pool::{Pool, Traffic};

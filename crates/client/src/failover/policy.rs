@@ -122,18 +122,17 @@ impl Attempts {
         }
     }
 
-    /// Like `poll_calls`, for a write that is valid during `lifetime_ms`. Returns `None` in the second half
-    /// of that time if the write is about to expire in a saturated registry: it then leaves the queue, and
-    /// only its open calls remain. The oldest writes have precedence, so operators would otherwise get only
-    /// those that expire in their lanes, and then `f + 1` calls that confirm each expiry.
+    /// Like `poll_calls`, for a write that is valid during `lifetime_ms`. Returns `None` if it is about to
+    /// expire in a saturated registry: it then leaves the queue, and only its open calls remain. The oldest
+    /// writes have precedence, so operators would otherwise get only those that expire in their lanes, and
+    /// then `f + 1` calls that confirm each expiry.
     pub fn poll_write_calls(
         &mut self,
         pool: &mut Pool,
         now_ms: u64,
         lifetime_ms: Range<u64>,
     ) -> Option<(Vec<usize>, u64)> {
-        let Range { start, end } = lifetime_ms;
-        if now_ms < start.midpoint(end) || !pool.is_expiring(now_ms, end) {
+        if !pool.is_expiring(now_ms, lifetime_ms) {
             return Some(self.poll_calls(pool, now_ms));
         }
         pool.write_queue.remove_sequence(self.queue_sequence);

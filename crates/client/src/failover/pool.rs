@@ -1,6 +1,6 @@
 //! What all exchanges of a client know about the operators.
 
-use std::{cmp::Reverse, collections::VecDeque};
+use std::{cmp::Reverse, collections::VecDeque, ops::Range};
 
 use serde::Serialize;
 use vidalia_types::get_fault_limit;
@@ -300,12 +300,14 @@ impl Pool {
         operators.filter(has_backlog).count() >= self.get_agreement_count()
     }
 
-    /// Returns whether a saturated registry would probably not order a write before `expiry_ms`.
-    pub(super) fn is_expiring(&self, now_ms: u64, expiry_ms: u64) -> bool {
+    /// Returns whether a saturated registry would probably not order a write before the end of `lifetime_ms`.
+    /// That never holds in its first half, so that later answers can lower the latency.
+    pub(super) fn is_expiring(&self, now_ms: u64, lifetime_ms: Range<u64>) -> bool {
+        let Range { start, end } = lifetime_ms;
         let find_latency_ms = || self.find_median_ms((Traffic::Write, Phase::Answer));
-        expiry_ms <= now_ms + MAX_SAMPLE_MS
+        now_ms >= start.midpoint(end)
             && self.is_saturated(now_ms)
-            && expiry_ms <= now_ms + find_latency_ms().unwrap_or(0)
+            && end <= now_ms + find_latency_ms().unwrap_or(0)
     }
 
     /// Opens the circuit breaker of `operator`. Calls that fail together count once.
@@ -466,7 +468,7 @@ impl Pool {
     }
 }
 
-pub(super) fn retain_if_any(candidates: &mut Vec<usize>, predicate: impl Fn(&usize) -> bool) {
+pub(crate) fn retain_if_any(candidates: &mut Vec<usize>, predicate: impl Fn(&usize) -> bool) {
     if candidates.iter().any(&predicate) {
         candidates.retain(predicate);
     }

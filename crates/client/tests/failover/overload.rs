@@ -7,7 +7,7 @@ use vidalia_types::api::ErrorCode;
 
 use crate::{
     clock::{get_unix_ms, start_stepped_clock},
-    create_request,
+    create_request, limit_timeouts,
     mock::{Behavior, Cluster},
 };
 
@@ -71,4 +71,23 @@ async fn release_upload_window_of_a_page_that_expires_unsent() {
     let (_, _, end_ms) = tokio::join!(client.submit_request(&expiring), fill_window, submit_later);
     // The expired page ends 2 s after its expiry.
     assert!(end_ms < expiring.expires_at_ms + 2_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn omit_expired_request_from_a_page_for_a_saturated_registry() {
+    start_stepped_clock();
+    let cluster = Cluster::start(4, 4, Behavior::Refusing(ErrorCode::Overloaded)).await;
+    let mut requests = [create_request(0), create_request(1)];
+    requests[0].expires_at_ms = get_unix_ms() + LIFETIME_MS;
+    let end_overload = async {
+        tokio::time::sleep(Duration::from_millis(LIFETIME_MS)).await;
+        (cluster.operators.iter())
+            .for_each(|operator| *operator.behavior.lock() = Behavior::Honest);
+    };
+    let client = limit_timeouts(&cluster.client, 3_000);
+    let (results, ()) = tokio::join!(client.submit_batch(&requests), end_overload);
+    assert!(
+        matches!(results[..], [Err(SubmitError::Unknown { .. }), Ok(_)]),
+        "{results:?}"
+    );
 }
