@@ -32,3 +32,25 @@ new builds ran side by side in five processes and the release in two, on separat
 The second row stands in for AVX-512, where hashing has not changed, and is still 3 to 13% slower. It is not instructions: outside the compression
 function, Callgrind counts 4,970 for a transfer in 0.2.0 and 4,986 now (1 million receipts), after the three sorts of each block's changes became one.
 What remains is presumably memory: each change now also enters the list of recent changes, the states of recent blocks and the next snapshot's patch.
+
+## With AVX-512
+
+The library's kernel for 16 messages copies each into a padded buffer and writes each digest word by word. `sha256/transposed.rs` pads with constants and transposes in registers.
+On a busy Zen 4 machine at 3.7 GHz, ns for one message:
+
+| | Receipt, least; median | Node, least; median |
+|---|---|---|
+| 16 lanes | 22.6; 24.9 | 40.2; 43.1 |
+| The same with a loop of 16 rounds; not kept | 23.6; 25.2 | 41.1; 42.4 |
+| The SHA extensions, 4 messages | 17.8; 25.1 | 33.9; 46.9 |
+
+We expected 14 ns a block. Zen 4 starts one rotation of 512 bits in a cycle, and only 1.5 to 1.8 instructions of such a mix, which gives 17 ns. The SHA extensions win in the best runs, presumably while the core's
+other thread is idle. The 16 lanes stay because the slowest machines are the busy ones. No other processor was measured.
+
+## Reading each record once
+
+In a profile of a virtual machine among 100, the portfolio counts, the holdings index and the states of recent blocks took about a seventh of execution. Each read scattered records or nodes that the
+block touches anyway, and a block has more of those than the TLB has entries. The journal now has each overwrite's new value, and a level saves a node when it overwrites it.
+
+One operator with 80 million receipts at 20,000 transfers a second for 25 s, both builds at the same time. The execution thread took 5.5, 5.1 and 5.3 us a transfer before, and 4.9, 4.0 and 4.6 with these
+changes and the kernel above. They were not timed separately.

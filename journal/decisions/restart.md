@@ -71,3 +71,44 @@ The last column of the new build is one run. In the other two, the witness right
 
 Going below 10 s would need the roots of unchanged pages in the snapshot, which only a checksum would then protect. That was not built. Memory that a virtual machine has returned to
 its host adds up to 3.5 s of CPU time for each GB.
+
+## On 100 machines
+
+**Problem.** The slowest of 100 signed after 24 to 36 s, so the aim was half of the CPU time. The result is a fifth less.
+
+A Zen 4 machine with AVX-512 at load averages of 70 to 130, 2 shared cores, 80 million receipts and 3.7 million logged transfers. CPU seconds in one profile of each build:
+
+| Part | Before | After | Change |
+|---|---|---|---|
+| Hashing, with building the messages | 8.0 | 6.5 | [An own kernel](interleaved-hashing.md#with-avx-512), and slices that stay in the cache |
+| Portfolio counts | 0.8 | 0.4 | The ledger takes over the counts of the last period's start, and the changes since |
+| Site index | 0.4 | 0.2 | One update for each run of a site's receipts; it runs beside the split index |
+| Index of request ids | 0.3 | 0.1 | Prefetching |
+| Applying the log | 0.7 | 0.6 | None; almost all of it is one TLB miss for each transfer |
+| Page faults | 0.1 | 7.1 | Chance: only the second run got memory that the host had taken back |
+
+`scripts/measure-restart`, alternately, with two starts in each run. The state of 800 million has 80 million active, no logged transfer, and empty files of terms and retired receipts, which loading does not read.
+
+| | User CPU, s, before | After | Until signing, s, before | After |
+|---|---|---|---|---|
+| 80 million, 6 starts | 12.6 to 13.8 | 9.6 to 10.4 | 10.1 to 17.1 | 8.6 to 11.5 |
+| The same, 25 minutes later | 11.9 to 15.5 | 10.5 to 11.1 | 8.5 to 10.8 | 8.1 to 9.8 |
+| 800 million, 6 starts | 16.8 to 17.4 | 13.1 to 14.2 | 12.1 to 15.8 | 10.2 to 13.7 |
+
+Peak memory stayed at 3.6 and 6.0 GiB. Without AVX-512 the kernel is the earlier one, so expect about half of the gain.
+
+### Prefaulting
+
+Touching 4 GiB of huge pages took 0.2 s at once and 1 s after they were freed, 0.3 s after 3 s, and 5.3 s after 8 s. The loader used to touch its memory over 10 s, and the levels last.
+One thread now makes the dense records and all levels resident while the other starts to read. That can only help a start that follows the kill within seconds, as under `deploy/vidalia.service`.
+
+**Its gain is not measured.** Other processes freed memory all the time, so only 3 of those 36 starts took over 1 s more system time than usual: two before the change and one after it.
+
+### Not built
+
+| Option | By calculation |
+|---|---|
+| Roots of pages of 128 in the snapshot, verified on first use | 3.7 million uniform transfers change 99.7% of them. |
+| The views' page roots, written in each period | 1.25 MB a second, and the blocks after the newest checkpoint still change most pages of 1,024. |
+| Level 3 in the snapshot | It saves about 3.5 s of hashing. The snapshot grows by 320 MB, a patch from 14 to 46 bytes a change, and execution must verify each group before its first use. |
+| Hashing each chunk as it is read | It overlaps a slow disk, and hashes the changed third of the groups twice. |
