@@ -290,3 +290,8 @@ all operators, and 23 had incomplete directories and began to rebuild. 17 of the
 This series and the previous one cost 342 core-hours.
 
 The next series should alternate 8f9ce2fa and the current code on one set of machines.
+
+## The ninth question
+
+Is the 23 s of scenario 41015 a regression after 8f9ce2fa, or the machines? Only alternating both builds on one set of 100 machines can tell, because the simulator shows no difference. The same machines then run
+release 0.2.0, so that its figures have a counterpart on equal hardware.
