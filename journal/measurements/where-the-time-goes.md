@@ -295,3 +295,36 @@ The next series should alternate 8f9ce2fa and the current code on one set of mac
 
 Is the 23 s of scenario 41015 a regression after 8f9ce2fa, or the machines? Only alternating both builds on one set of 100 machines can tell, because the simulator shows no difference. The same machines then run
 release 0.2.0, so that its figures have a counterpart on equal hardware.
+
+## Two builds and release 0.2.0 on one set of machines
+
+No machine had IFMA, and the receipts had no terms, so that two registries fitted a disk. Hosts took little CPU time: 0.06 cores from the median machine, and up to 1.5 from single ones. *Starved* runs emulate
+the earlier hosts: on four honest machines, real-time loops take every core for half of the time, in slices of 5 to 60 ms. The rows are in the order of the runs.
+
+| Run | Build | Proof p50; p99; p99.9; maximum | Maximum lag | Unknown outcomes | Honest leaders replaced |
+|---|---|---|---|---|---|
+| 41015 | 00db448a | 1,202; **3,157**; 3,658; 4,001 | 1,137 | 0 | **1** |
+| 9008 | 00db448a | 946; 2,529; 3,081; 3,159 | 1,051 | 0 | 0 |
+| 41015 | 8f9ce2fa | 1,236; 2,338; 2,586; 3,592 | 1,227 | 0 | **1** |
+| 41015, starved | 00db448a | 1,466; **3,534**; 4,151; 5,156 | 1,585 | 0 | **1** |
+| 41015, starved | 8f9ce2fa | 1,726; **5,876**; **9,846**; **12,903** | 1,833 | 0 | **2** |
+| Healthy, no loss, 30 s | 0.2.0 | p99 2,747 to a checkpoint; acknowledgment 657; 1,030 | 336 | 0 | 0 |
+| 201 | 0.2.0 | p99 34,037 to a checkpoint | 2,627 | 19,852 | 7 |
+| 9008 | 0.2.0 | p99 33,027 to a checkpoint | 1,904 | 120,516 | 10 |
+| 41015, starved | 0307f254 | 1,876; **6,490**; **10,248**; **12,749** | 1,970 | 0 | **2** |
+
+- **No regression shows, and the 23 s were the machines.** Each build won one of the two pairs, and one run of a build says little.
+- **What decides a run** is how much is lost at the onset. When the invalid votes begin, the first rounds wait for machines that no quorum had needed, and one or two leaders fail to close the period.
+  That leaves 50,000 or 85,000 requests waiting. The slowest machines then carry about 36,000 a second against an average load of 34,000, so the backlog stays. In the last run, a host also took 1.5 cores from a fifth honest machine.
+- **Release 0.2.0 does not carry these scenarios without IFMA.** Its drivers started 9008 up to 2.7 s late and one wrote no report, so that row is of five drivers. In both runs some operators signed only 4 s before the load.
+- **180,000/s offered while 33 withhold votes and shares**, on 941b3185 without loss: 57,000 committed a second, and one honest leader was replaced. The 33,000 before came from [clients that sent only expiring writes](../decisions/client-failover.md).
+
+Two further runs of 8f9ce2fa were lost to our scripts, which started an operator while the killed one still held its port, and saved the other registry's key. For the first reason, one faulty member was absent from
+the run of 9008 on 00db448a. The machines also idled for 5 minutes during a build. Cost: 256 core-hours.
+
+## The tenth question
+
+What are the figures of release 0.3.0, on one commit, for every target that needs 100 machines? Two or three registries run side by side on their own machines, which costs the same as one after the other. The seeds were fixed before any run:
+
+- Degraded: 201, 9008 and 41015, which were tuned on, and 264707, 396855, 780993, 855298, 814704, 769385 and 135585, drawn at random.
+- Reference, all drawn at random: 901946, 266778, 858685, 605575, 341885, 127103, 874856, 917957, 282933 and 422786.
