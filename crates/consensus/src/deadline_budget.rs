@@ -23,8 +23,6 @@ const MAX_SLOW_VIEWS: u64 = 4;
 const SLOW_VIEW_LIFETIMES_MS: (u64, u64) = (15 * PERIOD_MS, 5 * PERIOD_MS);
 /// A successor's term, in percent of the timeout.
 const TERM_PERCENT: u64 = 55;
-/// The usual intervals between commits that one round may take.
-const PAUSE_INTERVALS: u64 = 5;
 
 /// The recent views that have timed out. They expire one by one, because losing all slack at once would
 /// cost as many honest leaders again.
@@ -78,8 +76,6 @@ pub(crate) struct DeadlineBudget {
     slow_round_ms: u64,
     /// See `SlowViews`.
     slow_view_count: u64,
-    /// See `allow_pause`.
-    pause_ms: u64,
 }
 
 impl DeadlineBudget {
@@ -99,7 +95,6 @@ impl DeadlineBudget {
         let needs_backoff = median_ms > Some(max_ms);
         Self {
             timeout_ms,
-            pause_ms: 0,
             slow_view_count: slow_view_count * u64::from(!needs_backoff),
             configured_timeout_ms: timing.timeout_ms,
             round_ms: timing.round_ms,
@@ -107,16 +102,6 @@ impl DeadlineBudget {
             excess_ms: median_ms.unwrap_or(0).clamp(allowed_ms, max_ms) - allowed_ms
                 + measured.write_ms.saturating_sub(timing.write_ms),
             slow_round_ms: (round_ms + round_ms.saturating_sub(term_round_ms)).min(max_ms),
-        }
-    }
-
-    /// Allows one long round, of up to two timeouts, to a leader whose commits are usually `interval_ms`
-    /// apart. Rounds that need every honest member last as long as any pause of one machine. A faulty
-    /// leader gains no time on average, because `compute_commits_ms` and the terms stay the same.
-    pub fn allow_pause(self, interval_ms: u64) -> Self {
-        Self {
-            pause_ms: (PAUSE_INTERVALS * interval_ms).min(2 * self.configured_timeout_ms),
-            ..self
         }
     }
 
@@ -160,7 +145,7 @@ impl DeadlineBudget {
             true => self.compute_slack_timeout_ms(),
             false => self.timeout_ms + self.compute_slack_ms(),
         };
-        self.extend_duration(timeout_ms.max(self.pause_ms), ROUNDS_UNTIL_COMMIT)
+        self.extend_duration(timeout_ms, ROUNDS_UNTIL_COMMIT)
     }
 
     /// Returns the time for `commit_count` commits in a row.
@@ -172,9 +157,8 @@ impl DeadlineBudget {
 
     /// Returns the age up to which the commit of a block counts as progress.
     pub fn compute_max_block_age_ms(&self) -> u64 {
-        let age_ms = self.timeout_ms + 2 * self.round_ms + self.compute_slack_ms();
         self.extend_duration(
-            age_ms.max(self.pause_ms + self.pause_ms / PAUSE_INTERVALS),
+            self.timeout_ms + 2 * self.round_ms + self.compute_slack_ms(),
             2,
         )
     }
@@ -209,8 +193,7 @@ impl DeadlineBudget {
         let commit_ms = self.compute_takeover_ms(ROUNDS_UNTIL_COMMIT);
         let needed_ms = (2 * commit_ms)
             .max(add_to_start(commit_ms))
-            .max(least_ms + self.compute_slack_ms())
-            .max(self.pause_ms);
+            .max(least_ms + self.compute_slack_ms());
         let term_count =
             MAX_FAULTY_SUCCESSORS.saturating_sub(self.slow_view_count + failed_view_count) + 1;
         let spare_ms =

@@ -145,12 +145,12 @@ impl LeaderMonitor {
     }
 
     pub fn build_budget(&self, measured: &Measurements) -> DeadlineBudget {
-        // A successor that commits nothing must not inherit the allowance of its predecessor.
-        let interval_ms = (self.commit_intervals.find_percentile_ms(50))
-            .filter(|_| self.progress_ms.len() == RATE_WINDOW_COMMITS);
-        let timeout_ms = self.get_timeout_ms();
-        DeadlineBudget::new(&self.timing, timeout_ms, self.slow_view_count, measured)
-            .allow_pause(interval_ms.unwrap_or(0))
+        DeadlineBudget::new(
+            &self.timing,
+            self.get_timeout_ms(),
+            self.slow_view_count,
+            measured,
+        )
     }
 
     /// Returns the time from which `obligation` is overdue, or `None` while it does not apply.

@@ -50,7 +50,6 @@ fn compute_worst_lag_ms(
         let mut measured = honest.clone();
         add_false_reports(rng, &mut measured, *fault_limit);
         let lag_ms = build_budget(slow_view_count, &measured)
-            .allow_pause(rng.random_range(0..500))
             .find_closing_lag_ms(start_lag_ms, failed_view_count)?;
         start_lag_ms = (lag_ms + MAX_VIEW_CHANGE_MS) as i64;
     }

@@ -120,28 +120,6 @@ fn give_slack_although_the_replaced_leader_has_just_recovered() {
     }
 }
 
-/// The long round follows the closing of a period, and the leader keeps sending reports.
-#[test]
-fn allow_one_round_of_five_usual_intervals() {
-    for (interval_ms, pause_ms, expected_complaint) in
-        [(100, 800, true), (200, 800, false), (200, 1_100, true)]
-    {
-        let mut harness = Harness::start_fresh(3);
-        let block = harness.extend_chain(None, 4_400 / interval_ms as usize, interval_ms);
-        let block = harness.extend_chain(Some(block), 1, 0);
-        for _ in 0..pause_ms / 100 {
-            harness.deliver_reports(&[0, 1, 2], [0; 4]);
-            harness.advance_time(100);
-        }
-        harness.extend_chain(Some(block), 10, interval_ms);
-        assert_eq!(
-            harness.has_complained(),
-            expected_complaint,
-            "{pause_ms} ms after rounds of {interval_ms} ms"
-        );
-    }
-}
-
 #[test]
 fn complain_about_stale_timestamps() {
     let mut harness = Harness::start_fresh(3);
