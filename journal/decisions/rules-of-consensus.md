@@ -153,7 +153,7 @@ An operator complains, and keeps voting, while an *obligation* of the leader is 
 |---|---|
 | Respond | Nothing has arrived from the leader for `0.75 T`, or it reports that it does not vote, or it is one of at most `f` members with a penalty for a fork or an invalid signature. |
 | Open the view | After a view change, no proposal for 2.5 times the median of the last 32 commit intervals, and at least `T / 3 + 2 E`. |
-| Commit | No fresh commit for `T + 3 E`. After six commits of the leader, five median intervals of up to `2 T` in all replace `T` if they are longer, and six replace the age of a fresh commit. A commit is fresh if its timestamp is less than `T + 2 E` plus two round intervals old, and the leader's clock runs: the highest certified block is at most two intervals old, or half an interval later than at the last fresh commit. |
+| Commit | No fresh commit for `T + 3 E`. A commit is fresh if its timestamp is less than `T + 2 E` plus two round intervals old, and the leader's clock runs: the highest certified block is at most two intervals old, or half an interval later than at the last fresh commit. |
 | Keep the commit rate | The last `k` fresh commits, up to six, take more than `(k + 1) T / 2 + (k + 2) E`. |
 | Close the period | No block with a timestamp after a period's end has committed `T + 3 E` after that end and `0.55 T + 3 E` after the view began. This lapses once less than a successor's time of the period's 3 s would remain. |
 | End the epoch | A committee switch has been ready for `5 T`. |
