@@ -141,6 +141,7 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [Copied secrets could be confirmed below a signed block](measurements/restore-rules-model-check.md)
 - [The slowest requests with 33 faulty operators](measurements/slowest-requests.md)
 - [Three reports from checks of clients' records](measurements/traces-of-record-checks.md)
+- [Upgrades to 0.3.0, by the changelog's steps](measurements/upgrades-to-0.3.0.md)
 - [Where the time goes on 100 machines](measurements/where-the-time-goes.md)
 
 ## bugs/api

@@ -12,6 +12,15 @@ Their control leaves out the trigger. All ran four to six at a time on a busy 32
 | `2227e096` | All | 76 passed. |
 | `940e4454` | `restart-below-snapshot`, alone and with one backup delayed | Both passed; the second had copies at heights 156 and 404. |
 | `940e4454` | All, and all controls | 76 and 76 passed. |
+| `00db448a` | All, without any adaptation | 74 passed. `frontier-migration-never-ends` and `leader-clock-lead-stale-record` failed their set-up. |
+| `91b7b582` | All, and all controls, with only those two adapted; 12 at a time | 76 and 76 passed. |
+| `99dc50f8` | All, 12 at a time, at a load of 130 | 75 passed. `restart-below-snapshot` failed its set-up. |
+| `99dc50f8` | `restart-below-snapshot`, three times | Passed. |
+
+The failed set-up at `99dc50f8` waited 60 s for a complete snapshot within the active log segment, before its trigger. The script arranges that by the time
+of its start, which the load can shift. That cause is a guess: the run kept no files, and a saturated operator now also defers its snapshot for up to 40 s.
+
+`scripts/fuzz` found nothing in its 17 targets, with 20 s each at `783dd5e6` and 10 s each at `91b7b582`.
 
 ## A regression that looked like a failed set-up
 
@@ -28,5 +37,6 @@ No trigger and no check changed.
 | `absent-operator-after-switch`, `issued-cache-after-loss`, `lost-blocks-from-archive` | The first start after a past clock removes the witness and runs `restart accept-secrets`. It used to remove `clock.json`. | That start stands for a later boot, and the witness now keeps the time. |
 | `lost-blocks-from-archive` | The operator that has lost its machine loses its witness, and is not confirmed. | Its secrets are from a backup. It halts with `conflicting_chain`, as under 0.2.0. |
 | `frontier-migration-never-ends` | `restart accept-secrets` after the upgrade | The upgrade procedure has that step. |
+| `leader-clock-lead-stale-record` | The reader and the writer are any two operators but the leader. They used to avoid the combiner too. | Each block has three combiners, and `status` names none. |
 
 `future-clock-start` and `whole-directory-restore` restart processes without a reboot. The reboots are in `keep_the_time_across_a_reboot` and the simulator's `reboots.rs`.
