@@ -118,9 +118,7 @@ impl HistoryService {
         let start_signal = spawn_indexer("index", config, move || {
             index_accesses.register_thread();
             if let Some(index) = maintained {
-                maintain_index(&index, || {
-                    !query_flag.swap(false, Relaxed) && core.is_saturated()
-                });
+                maintain_index(&index, &query_flag, || core.is_saturated());
             }
         })?;
         let threads = ThreadPoolBuilder::new()
@@ -223,23 +221,33 @@ fn run_on_log<T>(
     })
 }
 
-/// Sleeps while `should_defer` returns true, for at most about `max_duration`.
-fn defer_maintenance(max_duration: Duration, should_defer: impl Fn() -> bool) {
-    let deadline = std::time::Instant::now() + max_duration;
-    while should_defer() && std::time::Instant::now() < deadline {
+/// Sleeps while `is_saturated` returns true, until `deadline` at the latest. A query clears that.
+fn defer_maintenance(
+    deadline: &mut Option<std::time::Instant>,
+    has_query: &AtomicBool,
+    is_saturated: impl Fn() -> bool,
+) {
+    loop {
+        deadline
+            .take_if(|time| has_query.swap(false, Relaxed) || std::time::Instant::now() >= *time);
+        if deadline.is_none() || !is_saturated() {
+            return;
+        }
         thread::sleep(DEFERRAL_STEP);
     }
 }
 
-/// The index is derived data, so its errors never end the process. Only a current index pauses for
-/// `should_defer`, which bounds how far it falls behind.
-fn maintain_index(index: &HistoryIndex, should_defer: impl Fn() -> bool) {
+/// The index is derived data, so its errors never end the process. It pauses only within
+/// `MAX_DEFERRAL` of being current, which bounds how far it falls behind.
+fn maintain_index(index: &HistoryIndex, has_query: &AtomicBool, is_saturated: impl Fn() -> bool) {
+    let mut deadline = None;
     loop {
+        defer_maintenance(&mut deadline, has_query, &is_saturated);
         match index.run_maintenance() {
             Ok(false) => {}
             Ok(true) => {
+                deadline = Some(std::time::Instant::now() + MAX_DEFERRAL);
                 thread::sleep(MAINTENANCE_INTERVAL);
-                defer_maintenance(MAX_DEFERRAL, &should_defer);
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot update the history index");

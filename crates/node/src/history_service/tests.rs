@@ -55,12 +55,19 @@ async fn keep_waiting_for_a_long_query_that_waits_for_no_disk() {
     is_released.set(true).unwrap();
 }
 
-#[test]
-fn defer_maintenance_until_the_condition_or_the_limit_ends() {
+/// Returns the checks of a saturation that lasts for five, and whether a later pause is possible.
+fn count_saturation_checks(max_duration: Duration, has_query: bool) -> (u32, bool) {
     let check_count = std::cell::Cell::new(0);
-    let count_check = || check_count.replace(check_count.get() + 1);
-    defer_maintenance(MAX_DEFERRAL, || count_check() < 2);
-    assert_eq!(check_count.replace(0), 3);
-    defer_maintenance(2 * DEFERRAL_STEP, || count_check() < 50);
-    assert!(check_count.get() <= 3, "{check_count:?} checks");
+    let mut deadline = Some(std::time::Instant::now() + max_duration);
+    let is_saturated = || check_count.replace(check_count.get() + 1) < 5;
+    defer_maintenance(&mut deadline, &has_query.into(), is_saturated);
+    (check_count.get(), deadline.is_some())
+}
+
+#[test]
+fn defer_maintenance_until_the_saturation_ends_or_a_query_or_the_deadline_comes() {
+    assert_eq!(count_saturation_checks(MAX_DEFERRAL, false), (6, true));
+    assert_eq!(count_saturation_checks(MAX_DEFERRAL, true), (0, false));
+    let actual = count_saturation_checks(2 * DEFERRAL_STEP, false);
+    assert!(matches!(actual, (..=2, false)), "{actual:?}");
 }
