@@ -29,6 +29,7 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [The Debian package and the wait for the clock](decisions/debian-package.md)
 - [Keeping the epoch secrets](decisions/epoch-secrets.md)
 - [Escrow of the epoch secrets](decisions/escrow.md)
+- [Writes that expire in a backlog](decisions/expiring-writes.md)
 - [One fetcher, and catch-up without gaps](decisions/fetching-and-catch-up.md)
 - [Flow control: copies, the backlog and one scheduler](decisions/flow-control.md)
 - [A gateway without keys and without a database](decisions/gateway.md)
