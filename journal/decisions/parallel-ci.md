@@ -58,3 +58,22 @@ rejected `small-window` at once: an unrelated test that matched its filter was f
 
 Recorded seeds gain little across commits, because most changes of the protocol change every trace. Only
 two searches were long: `prune-after-outage` (seed 1225) and `certificate-within-one-page` (seed 870).
+
+## Two cores, and failures by chance
+
+All runs were on a shared 32-core machine at load averages of 60 to 200. The Rust tests need 85 minutes of CPU time, the seeds about 60 and the end-to-end tests 13, so CPU time bounds the test phase.
+The profiles of the sweep and of a load test are flat, apart from BLS arithmetic. The changes below therefore only fill idle cores; their gain on an idle machine was not measured one by one.
+
+- Lint and the build of the next release no longer delay the test phase.
+- The sweep had 16 threads, which need 240 s at full speed. It now has every core at niceness 19, below an operator's background jobs.
+- Each end-to-end worker packed the packages again, in turn: 32 to 56 s of set-up each. They now share the artifacts, and there are 8 workers instead of 5.
+- Simulator tests of a minute or more started last.
+
+| Failure | Cause | Change |
+|---|---|---|
+| End-to-end tests could collide on receipts | One devnet for all files of a worker | One for each file |
+| `test_sell_a_part_and_withdraw_from_another_deal` | Two threads wrote one key file | A lock |
+| `limit_queued_responses_of_all_peers_together_but_keep_broadcasts` | Queued frames expired after 3 s of real time | The test calls the eviction directly |
+| `call_no_period_unsigned_that_a_pruning_operator_has_missed` | [A wrong answer](../bugs/api/missing-checkpoint-is-called-unsigned.md) | Fixed in the operator |
+| Four tests of `cluster::block_proofs`, within 15 s | A load average near 200, at which their clusters took 20 to 40 s to start. They assume operators that are under 2 s behind. | None |
+| The mutation `unpaced-backlog` escaped | The load test of hot operators passes without the limit | A scripted test: 311,636 bytes of backlog with the limit, and 665,223 without |

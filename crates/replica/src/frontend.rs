@@ -54,6 +54,8 @@ pub enum ReadError {
     NotSigned,
     #[error("this operator has no such signed block with results; a nonce creates one")]
     NoSignedBlock,
+    #[error("this operator does not keep that part of the history")]
+    Untracked,
     #[error(transparent)]
     Restricted(#[from] Restriction),
     #[error(transparent)]
@@ -66,7 +68,9 @@ impl ReadError {
             Self::NotReady | Self::Restricted(_) => ErrorCode::NotReady,
             Self::Lagging => ErrorCode::Overloaded,
             Self::NotSigned | Self::NoSignedBlock => ErrorCode::NotSigned,
-            Self::Ledger(LedgerError::ViewUnavailable(_)) => ErrorCode::PeriodExpired,
+            Self::Untracked | Self::Ledger(LedgerError::ViewUnavailable(_)) => {
+                ErrorCode::PeriodExpired
+            }
             Self::Ledger(
                 LedgerError::UnknownReceipt(_)
                 | LedgerError::UnknownAccount(_)
@@ -79,6 +83,22 @@ impl ReadError {
             Self::Ledger(error) if error.is_corruption() => ErrorCode::NotReady,
             Self::Ledger(_) => ErrorCode::Internal,
         }
+    }
+}
+
+/// An operator that prunes backfills no checkpoint before period `first`, in which it last caught
+/// up. Its signer may still receive one, until the `latest` is `PROOF_PERIOD_COUNT` periods later.
+fn check_tracked_period(
+    period: Period,
+    first: Period,
+    latest: Option<Period>,
+) -> Result<(), ReadError> {
+    if period >= first {
+        Ok(())
+    } else if latest < Some(Period(first.0 + PROOF_PERIOD_COUNT)) {
+        Err(ReadError::NotReady)
+    } else {
+        Err(ReadError::Untracked)
     }
 }
 
@@ -204,11 +224,11 @@ impl Frontend {
         )
     }
 
-    /// Returns whether `period` ended before a recent catch-up, after which its checkpoint may arrive.
-    pub fn is_recently_missed(&self, period: Period) -> bool {
+    /// Fails if `period` may be signed although this operator lacks its checkpoint.
+    pub fn check_tracking(&self, period: Period) -> Result<(), ReadError> {
         let first = self.published.read().first_tracked_period;
-        let latest = self.get_latest_checkpoint();
-        period < first && latest.is_none_or(|latest| latest.period.0 < first.0 + PROOF_PERIOD_COUNT)
+        let latest = self.get_latest_checkpoint().map(|latest| latest.period);
+        check_tracked_period(period, first, latest)
     }
 
     pub(crate) fn publish_first_tracked_period(&self, period: Period) {
@@ -476,5 +496,25 @@ impl Frontend {
     /// Returns whether a read has found corruption since the last call.
     pub(crate) fn take_corruption(&self) -> bool {
         self.has_corruption.swap(false, Relaxed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn call_no_period_unsigned_that_ended_before_a_catch_up() {
+        for (period, latest, expected) in [
+            (99, None, Some(ErrorCode::NotReady)),
+            (99, Some(131), Some(ErrorCode::NotReady)),
+            (99, Some(132), Some(ErrorCode::PeriodExpired)),
+            (100, Some(131), None),
+            (100, Some(132), None),
+        ] {
+            let result = check_tracked_period(Period(period), Period(100), latest.map(Period));
+            let code = result.err().map(|error| error.get_code());
+            assert_eq!(code, expected, "period {period}, latest {latest:?}");
+        }
     }
 }

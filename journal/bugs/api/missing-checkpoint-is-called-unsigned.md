@@ -18,3 +18,10 @@ For 32 periods after a catch-up, such an operator now answers every earlier miss
 **Test.** `call_no_period_unsigned_that_a_pruning_operator_has_missed`,
 `tell_pruned_history_from_history_that_is_not_fetched_yet`, and the test of a halt in
 crates/vidalia/tests/cluster/serving_state.rs.
+
+## After the 32 periods
+
+The first of these tests failed once on two shared cores: after 64 s of `not_ready`, the answer was `not_signed`. The fix had assumed that every missed checkpoint arrives by then.
+In 23 further runs, with outages of 20 to 160 periods and pauses during the catch-up, it did not recur, so why that checkpoint did not arrive is unknown. A long outage, the first guess, is not the cause.
+A miss before the last catch-up of a pruning operator is now `period_expired` after the 32 periods, also if that period was never signed.
+`call_no_period_unsigned_that_ended_before_a_catch_up` tests the rule alone.

@@ -110,9 +110,7 @@ impl ProofSource for Api {
             return Ok(checkpoint);
         }
         self.check_capability(Capability::ReadLatestCheckpoint)?;
-        if self.core.frontend.is_recently_missed(period) {
-            return Err(build_unready_error());
-        }
+        self.core.frontend.check_tracking(period)?;
         let first_height = self.core.frontend.get_log().get_first_height();
         if first_height > Height(1) {
             let first = read_block_digest(self, first_height).await?;
