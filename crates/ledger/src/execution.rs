@@ -10,13 +10,12 @@ use vidalia_types::{
 };
 
 use crate::{
-    extensions::InnerResult, keys::KeyCheckBudget, records::ResultRecord, tables::Tables,
-    window::ResultWindow,
+    extensions::InnerResult,
+    keys::KeyCheckBudget,
+    records::ResultRecord,
+    tables::Tables,
+    window::{PREFETCH_REQUESTS, ResultWindow},
 };
-
-/// Number of requests that are decoded, and whose records are prefetched, before the first of them
-/// is applied.
-pub(crate) const PREFETCH_REQUESTS: usize = 32;
 
 /// A request that is decodable and within its validity interval.
 struct Request<'a> {

@@ -12,7 +12,11 @@ use vidalia_types::{
     limits::{FORMAT_VERSION, MAX_BATCH_BYTES, MAX_EXPIRY_MS},
 };
 
-use crate::{execution::PREFETCH_REQUESTS, records::ResultRecord, seen_ids::SeenIds};
+use crate::{records::ResultRecord, seen_ids::SeenIds};
+
+/// Number of requests that are decoded, and whose records are prefetched, before the first of them
+/// is applied.
+pub(crate) const PREFETCH_REQUESTS: usize = 32;
 
 /// The lowest stored level of a results tree.
 const BASE_LEVEL: u32 = 3;

@@ -20,10 +20,9 @@ use crate::{
     LedgerError, LedgerResult,
     counts::{PendingCounts, build_counts_tree},
     error::require,
-    execution::PREFETCH_REQUESTS,
     records::ResultRecord,
     state::StateParts,
-    window::{MIN_PARALLEL_RESULTS, ResultTree, is_in_window},
+    window::{MIN_PARALLEL_RESULTS, PREFETCH_REQUESTS, ResultTree, is_in_window},
 };
 
 /// The logged blocks between a snapshot and `checkpoint`.

@@ -8,7 +8,7 @@ use std::arch::x86_64::*;
 use vidalia_types::Hash;
 use zerocopy::transmute;
 
-use super::{BLOCK_BYTES, INITIAL_STATE, MIN_PADDING_BYTES, ROUND_CONSTANTS, plan_load};
+use super::constants::{BLOCK_BYTES, INITIAL_STATE, MIN_PADDING_BYTES, ROUND_CONSTANTS, plan_load};
 
 /// Number of messages whose rounds are interleaved.
 const MAX_LANE_COUNT: usize = 4;

@@ -5,7 +5,7 @@ use std::arch::x86_64::*;
 use vidalia_types::Hash;
 use zerocopy::transmute;
 
-use super::{BLOCK_BYTES, INITIAL_STATE, MIN_PADDING_BYTES, ROUND_CONSTANTS, plan_load};
+use super::constants::{BLOCK_BYTES, INITIAL_STATE, MIN_PADDING_BYTES, ROUND_CONSTANTS, plan_load};
 
 pub(super) const LANE_COUNT: usize = 16;
 

@@ -1,10 +1,11 @@
 //! The clerks of one site, who enter tickets concurrently, some of them twice.
 
 use rand::RngExt;
-use vidalia_types::{AccountId, Extension, Height, NumberCondition, Operation, RequestId};
+use vidalia_types::{AccountId, Extension, Height, NumberCondition, Operation};
 
 use super::{
     Cluster,
+    client_state::OpenTicket,
     clients::{EXPIRY_MS, build_issuance},
 };
 use crate::checker::{WAREHOUSE, build_ticket_terms};
@@ -13,14 +14,6 @@ const CLERK_COUNT: usize = 5;
 const MAX_CANDIDATE_COUNT: u64 = 8;
 /// Most blocks by which a clerk's check of a number lags.
 const MAX_CHECK_LAG: u64 = 3;
-
-/// A ticket that a clerk has entered, and has not yet seen issued.
-pub(super) struct OpenTicket {
-    pub number: u64,
-    /// The requests of the latest attempt.
-    candidate_ids: Vec<RequestId>,
-    expires_at_ms: u64,
-}
 
 impl Cluster<'_> {
     /// Runs the clerks for one tick. `is_loading` lets them enter tickets.

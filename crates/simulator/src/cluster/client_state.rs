@@ -8,7 +8,7 @@ use vidalia_replica::BlockRead;
 use vidalia_types::{Acknowledgment, BlockRecord, Nonce, Period, ReceiptId, RequestId};
 use vidalia_verify::BlockProof;
 
-use super::{clerks::OpenTicket, events::CallKey};
+use super::events::CallKey;
 use crate::OperatorSet;
 
 /// Time after which a client ends a call without an answer.
@@ -20,6 +20,14 @@ pub(super) struct Client {
     pub pool: Pool,
     /// The index of the machine behind each operator of `pool`.
     pub machines: Vec<usize>,
+}
+
+/// A ticket that a clerk has entered, and has not yet seen issued.
+pub(super) struct OpenTicket {
+    pub number: u64,
+    /// The requests of the latest attempt.
+    pub candidate_ids: Vec<RequestId>,
+    pub expires_at_ms: u64,
 }
 
 /// A signed request.
