@@ -66,6 +66,19 @@ built two JSON trees of each document; it now skips them if the text equals its 
 
 The 64 s for which operators keep a state are now the limit. The packages spend 40 s of CPU time on those 499,000, and neither profile has a peak.
 
+Both packages therefore failed with `period_expired` at 600,000. They also held all ids, and 16,384 receipts at a time. Now they hold one page of ids and at most 64 pages of proofs.
+The following figures are CPU time on the loaded machine; [the totals](../measurements/figures-portfolios.md) are measured separately.
+
+| Change | Result |
+|---|---|
+| JavaScript: `JSON.parse` unless a number is inexact, one buffer for encoding and hashing, and the window. Not measured singly. | From 123 to about 40 us a receipt |
+| Python: `json.loads` without hooks | From 7.3 to 3.1 us a receipt |
+| Python: parsing and encoding lists in columns | From 30 to 19 us a receipt for one page alone, but only from 69 to 64 us in a download |
+| Python: one page verified at a time; no garbage collector; a window of 4 pages | 3%, 7% and 12% less. None was kept; the last would cost throughput at a long round trip. |
+| The equal listings of `f + 1` members are compared as text and validated once | By estimate, validating 34 of them would have cost as much as the proofs. Not measured with 100 operators. |
+
+Why a Python download takes over twice the time of its pages alone is only partly explained: the transport takes about an eighth.
+
 A page of holdings without a period waited for a block that is dated 500 ms ahead. Only the first page needs that: it took 627 ms, and the next two 1.4 and 3.0 ms.
 
 ## A rule of execution for five clerks

@@ -90,3 +90,20 @@ JavaScript and other certificate types were not tried.
 
 The cost also depends on the rate. In the three runs on all cores at 250 jobs a second, the unchanged policy cost 4.5 / 3.7,
 4.8 / 3.8 and 4.3 / 3.4 ms.
+
+## The first job of a JavaScript process
+
+The slowest jobs of a trace were the first of each worker, so the committee proof, which the job does not read, was not the cause. The curve library builds tables at their first use:
+the Ed25519 base table before the first call, and the Frobenius coefficients in the first pairing. Three runs of a new process each, alternately, with emulated delays and at a load average near 150:
+
+| ms | Before | After | Change |
+|---|---|---|---|
+| Loading the account key | 65, 60, 55 | 2, 7, 3 | Node.js derives the public key. |
+| From the checkpoint to the submission | 197, 224, 159 | 73, 71, 85 | Timers build the tables while the handshakes are open. |
+| Whole job | 1,021, 1,083, 1,002 | 849, 795, 848 | |
+
+A later job takes about 0.7 s: four round trips to the first response with this machine's TLS settings, one for the checkpoint that confirms the clock, one and a commit for the write, and two pairings
+of about 40 ms. Three frozen operators add 0.5 s.
+
+**Not fixed:** two thirds of a job's CPU time are `BigInt` arithmetic of the curve. A WebAssembly pairing was not tried. When workers get no core, handshakes exceed the head timeout, and their hedges
+cost more CPU time: up to 36 connections a job, and [failures](figures-https.md#release-030-beside-020) at a load average of 320.

@@ -30,6 +30,16 @@ Bold runs miss the target: 5,000 a second in bulk, and 70% of the healthy rate w
 cause of the slowest run is unknown; it used no more CPU time than the others. Nor did the bold runs at
 `4391cc8`, so they probably waited for a core.
 
+Release 0.3.0, with 100,000 transfers a run on the same machine, at a load average of 55 to 80 that rose to 237 during the last frozen runs:
+
+| Program | Healthy | 2 of 7 operators frozen | CPU time of a run, s |
+|---|---|---|---|
+| JavaScript, `submitOperations` | **4,365; 4,756; 4,465** | 6,267; 5,586; **2,481** | 21 to 25 |
+| Python, `submit_operations` | 5,744; **4,756**; 5,191 | 6,575; 6,940; 5,603 | 15 to 17 |
+| `transfer-file` | 13,307; 14,182; 14,724 | **6,884**; 16,645; 16,829 | 2 |
+
+Both packages are bound by one core. In a profile of JavaScript, about 30% of that core verified block signatures, probably one for each page of 400 requests. Larger pages would need fewer, and were not tried.
+
 ## Live collateral checks
 
 A new client and 4 operators on loopback with 2 million receipts, on 32 cores at a load average of 50; the command's 20,000 at over 100.

@@ -54,3 +54,28 @@ In their first run, Python and JavaScript read the proof after the acknowledgmen
 About 70% of the CPU time is in nginx. It makes three TLS handshakes for a job, because a new client
 [asks three operators](../../docs/protocol/clients.md#failover). All three are frozen in 3.4% of the jobs, which then take 0.5 s longer. This machine's OpenSSL
 configuration makes Python and Node.js offer P-384 first, which costs each of their handshakes a round trip.
+
+## Release 0.3.0 beside 0.2.0
+
+The JavaScript client now [builds its tables during the handshakes](cold-jobs.md#the-first-job-of-a-javascript-process). All runs had 10 jobs a second, 150 jobs with 0.3.0
+and 100 with 0.2.0 (`d3630c21`), whose job ends with a checkpoint proof and opens 36 or more connections instead of 3. The machine had no idle core, and a JavaScript job needs 100 to 170 ms of CPU time,
+so most of its runs measure that shortage. Each cell has the p99 in seconds, healthy / 33 frozen.
+
+| Release | Load average at the start, at the end | Rust | Command line | Python | JavaScript |
+|---|---|---|---|---|---|
+| 0.3.0 | 64, 96 | 0.61 / 1.09 | 0.68 / 1.09 | 0.78 / 1.25 | **2.00 / 10.5** |
+| 0.2.0 | 101, 160 | 2.89 / 3.58 | 3.01 / 4.23 | 10.9 / 10.9 | 28.4 / 18.9 |
+| 0.3.0 | 148, 114 | 0.66 / 1.09 | 0.69 / 1.09 | 0.78 / 1.25 | **2.15 / 2.15** |
+| 0.2.0 | 105, 159 | 2.83 / 3.29 | 2.84 / 3.39 | 3.45 / 5.22 | 5.79 / 11.5 |
+| 0.3.0 | 158, 322 | **3.39 / 1.64** | **1.51** / 1.11 | 1.35 / 1.36 | **23.6 / 42.9**, and 29 frozen jobs failed |
+| 0.2.0 | 322, 212 | 2.84 / 3.74 | 3.54 / 6.14 | 4.46 / 6.90 | 11.2 / 11.7 |
+| 0.3.0 | 237, 153, falling | 0.60 / 1.04 | 0.67 / 1.07 | 0.72 / 1.19 | 0.81 / 1.20 |
+
+JavaScript alone, 120 jobs at 5 a second, alternately, at a load average of 62 to 149:
+
+| Tables | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| At their first use | 1.08 / 1.30 | 1.17 / **2.54** | 0.93 / 1.32 |
+| During the handshakes | 1.06 / 1.32 | 1.35 / **3.11** | 0.87 / 1.22 |
+
+The load hides the difference here. Both second runs were at a load average above 125.

@@ -18,16 +18,18 @@ with commit `56503ed`.
 | | Python | 3 s | 1.29, 1.56, 1.63 s |
 | | `vidalia verify`, offline | | 0.23, 0.25, 0.26 s |
 
-Large accounts, without the proxy and at a load average of 45 to 55, in one run each:
+Those runs of the packages used `fetchPortfolio`. The script now streams, and takes `--receipts 1200000 --portfolio-size 600000 --no-proxy` for a large account.
+The load average was 65 to 190 for the three runs of 600,000, and 62 to 133 for the one of 1.5 million.
 
-| Time, peak memory | 499,000 receipts (639 MB) | 2 million with 64 bytes of terms (677 MB) |
+| Time, peak memory | 600,000 receipts (770 MB) | 1.5 million with 64 bytes of terms |
 |---|---|---|
-| `vidalia holdings --output` | 16 s, 45 MB | 29 s, 51 MB |
-| `vidalia verify`, offline | 9 s, 30 MB | 12 s, 30 MB |
-| JavaScript, `streamPortfolio` | 53 s, 335 MB | |
-| Python, `stream_portfolio` | 59 s, 146 MB | |
+| `vidalia holdings --output` | 19, 24, 21 s; 47 to 63 MB | 11 s, 54 MB |
+| `vidalia verify`, offline | 10, 10, 10 s; 31 MB | 8 s, 30 MB |
+| JavaScript, `streamPortfolio` | 28, 23, 29 s; 259 to 273 MB | 33 s, 220 MB |
+| Python, `stream_portfolio` | 51, 43, 44 s; 124 to 126 MB | **failed** after 59 s, 84 MB |
 
-A download must end within 64 s, so use the command for an account of over 500,000 receipts.
+A download must end within 64 s. By extrapolation, that limits an account with 470 bytes of terms to about 1.3 million receipts in JavaScript and 750,000 in Python on this loaded machine.
+[The journal](../decisions/active-commands.md#portfolios) has the earlier runs.
 
 A larger registry needs more hashes for each receipt. By extrapolation, 5,000 of 80 million receipts
 take about 15 MB.
