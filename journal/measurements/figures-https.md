@@ -71,6 +71,8 @@ so most of its runs measure that shortage. Each cell has the p99 in seconds, hea
 | 0.2.0 | 322, 212 | 2.84 / 3.74 | 3.54 / 6.14 | 4.46 / 6.90 | 11.2 / 11.7 |
 | 0.3.0 | 237, 153, falling | 0.60 / 1.04 | 0.67 / 1.07 | 0.72 / 1.19 | 0.81 / 1.20 |
 
+JavaScript alone then took 0.99 / 1.32 s at a load average of 43, and 1.09 / 1.36 s at 53 to 65.
+
 JavaScript alone, 120 jobs at 5 a second, alternately, at a load average of 62 to 149:
 
 | Tables | Run 1 | Run 2 | Run 3 |

@@ -20,7 +20,10 @@ ACCOUNT = 1
 EXPECTED_IDS = list(range(ACCOUNT, RECEIPT_COUNT, 2))
 """Three pages."""
 
+SIGNED_OMISSION = "omitted last id of the signed listing"
+"""The listing that comes with the counts is right, so only the tally of the pages can detect it."""
 LISTING_FORGERIES: dict[str, Callable[[list[int]], list[int]]] = {
+    SIGNED_OMISSION: lambda ids: ids[:-1],
     "omitted id": lambda ids: ids[:300] + ids[301:],
     "omitted page": lambda ids: ids[:256] + ids[512:],
     "repeated id": lambda ids: [*ids[:256], ids[255], *ids[257:]],
@@ -66,6 +69,8 @@ class Forger:
         is_listing = self._name in LISTING_FORGERIES
         is_second_page = body.startswith(b'{"receipts":[%d,' % EXPECTED_IDS[256])
         if not response.is_success or not ("/portfolio" in path if is_listing else is_second_page):
+            return response
+        if self._name == SIGNED_OMISSION and "wait_ms" in path:
             return response
         with self._lock:
             if path in self.forged_calls and not self._is_colluding:
@@ -147,7 +152,8 @@ def test_return_whole_portfolio_or_fail(
         assert forger.forged_calls, case
         if is_colluding:
             assert error in ("UnavailableError", "VerifyError"), case
-            assert receipts == expected[: min(len(receipts), 256)], case
+            max_count = len(expected) - 1 if name == SIGNED_OMISSION else 256
+            assert receipts == expected[: min(len(receipts), max_count)], case
         else:
             assert (receipts, error) == (expected, None), case
 
