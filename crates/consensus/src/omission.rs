@@ -79,16 +79,20 @@ impl OmissionMonitor {
     pub fn find_batch_deadline_ms(
         &self,
         context: &Context,
+        now_ms: u64,
         lanes: &Lanes,
         timeout_ms: u64,
     ) -> Option<u64> {
         let omissions = lanes.lanes.iter().filter_map(|lane| {
-            let times = LaneTimes {
-                due_ms: (lane.find_due_ms(context, self.view_start_ms)?)
-                    .max(lane.max_penalty_end_ms),
-                stalled_ms: (lane.find_stall_start_ms(self.view_start_ms)?)
-                    .max(lane.max_penalty_end_ms),
+            let stalled_ms =
+                (lane.find_stall_start_ms(self.view_start_ms)?).max(lane.max_penalty_end_ms);
+            // The leader verifies the next batch of a limited lane only after the last commit.
+            let min_due_ms = match lane.debt.may_be_excessive(now_ms) {
+                true => stalled_ms,
+                false => lane.max_penalty_end_ms,
             };
+            let due_ms = (lane.find_due_ms(context, self.view_start_ms)?).max(min_due_ms);
+            let times = LaneTimes { due_ms, stalled_ms };
             Some((
                 self.find_omission_start_ms(times)?,
                 lane.find_commit(lane.committed_sequence),

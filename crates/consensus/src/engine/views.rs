@@ -163,6 +163,7 @@ impl Consensus {
             switch_ready_ms: self.switch_ready_ms,
             batch_deadline_ms: self.omissions.find_batch_deadline_ms(
                 context,
+                now_ms,
                 &self.lanes,
                 self.monitor.get_timeout_ms(),
             ),

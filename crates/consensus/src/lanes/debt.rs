@@ -62,4 +62,10 @@ impl Debt {
     pub fn is_excessive(&self, now_ms: u64) -> bool {
         self.repaid_ms > now_ms + MAX_REPAYMENT_MS
     }
+
+    /// Returns whether a leader, whose debt differs by the time of its execution, can be limiting the
+    /// lane, or has only just ceased to.
+    pub fn may_be_excessive(&self, now_ms: u64) -> bool {
+        self.repaid_ms > now_ms + MAX_REPAYMENT_MS / 2
+    }
 }

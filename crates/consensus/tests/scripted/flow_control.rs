@@ -584,3 +584,44 @@ fn count_a_copy_of_a_successful_request_as_no_failure() {
         assert_eq!((sums.succeeded_bytes, sums.failed_bytes), expected_bytes);
     }
 }
+
+/// Returns whether operator 3, which holds 60 batches of lane 1 when `failed_bytes` of that lane fail,
+/// complains about a leader that orders one of them in every `block_count` blocks.
+fn has_complained_about_single_batches(failed_bytes: usize, block_count: usize) -> bool {
+    let mut harness = Harness::start_fresh(3);
+    let batches = Vec::from_iter(
+        (1..=60).map(|sequence| build_batch(1, sequence.into(), &build_request(sequence, 0))),
+    );
+    let mut parent = harness.extend_chain(None, 10, 100);
+    for batch in &batches {
+        harness.deliver_message(1, Body::Batch(batch.clone()));
+    }
+    harness.deliver_reports(&[1, 2], [0, 60, 0, 0]);
+    parent = harness.extend_chain(Some(parent), 1, 100);
+    let outcome = LaneOutcome {
+        succeeded_bytes: 0,
+        failed_bytes,
+    };
+    (harness.consensus).record_lane_outcomes(harness.now, &[(OperatorId(1), outcome)]);
+    for batch in &batches[..60 / block_count] {
+        let block = Block {
+            batches: vec![build_reference(batch)],
+            ..harness.build_block(Some(&parent), 0, parent.round.index + 1)
+        };
+        harness.deliver_block(&block, None);
+        harness.advance_time(100);
+        parent = harness.extend_chain(Some(block), block_count - 1, 100);
+    }
+    harness.has_complained()
+}
+
+/// The owner has withheld the batches from the leader, which then fetches only one for each commit.
+#[test]
+fn keep_leader_that_orders_one_batch_at_a_time_of_a_failing_lane() {
+    assert!(has_complained_about_single_batches(0, 3));
+    assert!(has_complained_about_single_batches(1 << 30, 30));
+    assert!(
+        !has_complained_about_single_batches(1 << 30, 3),
+        "a failing lane gets an honest leader replaced"
+    );
+}
