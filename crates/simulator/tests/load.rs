@@ -244,6 +244,23 @@ fn keep_the_rate_while_needed_shares_are_two_seconds_late() {
     assert!(rate >= 27_000, "{rate} requests a second");
 }
 
+/// The member that checkpoints need also executes only 18,000 of the offered 30,000 requests a second.
+#[test]
+#[should_panic(expected = "known issue: a slow disk hides the backlog of a slow signer")]
+fn sign_on_time_with_a_slow_signer_that_has_a_slow_disk() {
+    let mut test = LoadTest::find_case("slow-signer", 7).unwrap();
+    (test.load_ms, test.faulty_leader_count) = (30_000, Some(0));
+    test.faults.push(LoadFault::SlowDisk {
+        fsync_delay_ms: 1_100,
+    });
+    let report = run_load_test(&test).unwrap_or_else(|error| panic!("{error}"));
+    let lag_ms = report.compute_max_lag_ms(ONSET_MS + 17_000..);
+    assert!(
+        lag_ms <= MAX_CHECKPOINT_LAG_MS,
+        "known issue: a slow disk hides the backlog of a slow signer: a lag of {lag_ms} ms"
+    );
+}
+
 #[test]
 fn drain_the_backlog_after_a_partition_while_lanes_equivocate() {
     let healed_ms = ONSET_MS + 12_000;
