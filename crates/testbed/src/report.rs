@@ -13,7 +13,7 @@ use crate::{
         scheduler::{StepRecord, StepResult},
     },
     recording::{Change, History, has_overlap},
-    workload::{Action, Expectation, StepIndex, Workload},
+    workload::{Action, Expectation, StepIndex, Workload, Write},
 };
 
 pub const REPORT_FORMAT_VERSION: u8 = 1;
@@ -315,8 +315,7 @@ impl RunRecords<'_> {
                     Expectation::Outcome(outcome) => {
                         get_outcome(record) == Some(outcome)
                             || (record.is_renewed
-                                && get_outcome(record)
-                                    == Some(get_repetition_outcome(write.change)))
+                                && get_outcome(record) == Some(get_repetition_outcome(write)))
                     }
                     Expectation::InvalidSignature => record.result == StepResult::Refused,
                     Expectation::Race(start) => {
@@ -482,9 +481,12 @@ fn summarize_overlapping(samples: &[Sample], at_ms: u64, until_ms: Option<u64>) 
     Distribution::from_samples(overlapping.map(|sample| sample.latency_ms).collect())
 }
 
-/// Returns the outcome of `change` on a receipt to which it has just been applied.
-fn get_repetition_outcome(change: Change) -> Outcome {
-    match change {
+/// Returns the outcome of `write` on a receipt to which it has just been applied.
+fn get_repetition_outcome(write: Write) -> Outcome {
+    match write.change {
+        Change::Transfer(to) | Change::Swap { to, .. } if to == write.signer => {
+            Outcome::VersionConflict
+        }
         Change::Transfer(_) | Change::Swap { .. } | Change::Settle(_) => Outcome::NotHolder,
         Change::Pledge(_) | Change::Lock(_) => Outcome::Pledged,
         Change::Release => Outcome::NotPledgee,

@@ -1,4 +1,4 @@
-use vidalia_types::Height;
+use vidalia_types::{AccountId, Height, ReceiptId, VersionedReceipt};
 
 use super::*;
 use crate::{recording::Execution, workload::file::parse_workload};
@@ -192,4 +192,22 @@ fn count_a_miss_as_a_timeout_unless_exempt() {
     assert_eq!(get_max_ms(&[]), 20_000);
     assert_eq!(get_max_ms(&[(4_500, 4_600)]), 110);
     assert_eq!(get_max_ms(&[(9_500, 9_600)]), 20_000);
+}
+
+#[test]
+fn expect_version_conflict_for_a_repeated_swap_within_one_account() {
+    let other = VersionedReceipt {
+        id: ReceiptId(9),
+        version: 0,
+    };
+    for (to, expected) in [(2, Outcome::VersionConflict), (3, Outcome::NotHolder)] {
+        let to = AccountId(to);
+        let write = Write {
+            signer: AccountId(2),
+            version: 0,
+            change: Change::Swap { to, other },
+            expected: Expectation::Outcome(Outcome::Committed),
+        };
+        assert_eq!(get_repetition_outcome(write), expected);
+    }
 }
