@@ -125,6 +125,7 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [Read, query and import performance](measurements/figures-reads.md)
 - [Recovery and resharing performance](measurements/figures-recovery.md)
 - [The tests of each hazard](measurements/hazards-and-their-tests.md)
+- [Check of the promises of release 0.3.0](measurements/independent-check-0.3.0.md)
 - [Check of clients' records on 100 local operators](measurements/independent-check-after-fixes.md)
 - [Independent check of the promises](measurements/independent-check.md)
 - [Measuring and checking block proofs](measurements/measuring-block-proofs.md)
