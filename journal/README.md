@@ -478,6 +478,7 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [Review of the tests that changed with flow control](bugs/reviews/review-of-changed-tests.md)
 - [Review of the changed tests and of the removed known issues](bugs/reviews/review-of-removed-known-issues.md)
 - [Review of the speed changes since `70071f00`](bugs/reviews/review-of-speed-changes.md)
+- [Review of the last changes before 0.3.0](bugs/reviews/review-of-the-last-changes-before-0.3.0.md)
 - [Review of the fixes and the acknowledgment path](bugs/reviews/seam-review-of-fixes.md)
 - [Review of the transport, shares, admission and execution](bugs/reviews/seam-review-of-inputs.md)
 - [Review of claims and messages](bugs/reviews/seam-review-of-messages.md)
