@@ -113,6 +113,7 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [Checks of the deployment files](measurements/deployment.md)
 - [The fault matrix on one machine](measurements/fault-matrix.md)
 - [Figures of release 0.1.0](measurements/figures-0.1.0.md)
+- [Release 0.3.0 on one machine](measurements/figures-0.3.0.md)
 - [One client process](measurements/figures-clients.md)
 - [100 machines](measurements/figures-cluster.md)
 - [Several faults at once](measurements/figures-compound-faults.md)
