@@ -86,3 +86,21 @@ of 100,000 rows into the existing site of a new devnet with 4 operators and 1 mi
 | Import of 100,000 rows, s | 7.1, 7.6, 10.5 | 8.4, 8.7, 11.8 |
 
 The packages are bound by the client's CPU time, which varied with the host by more than any difference between the releases.
+
+## Empty disk
+
+Commit `34117b76` on another machine of that kind, whose disk wrote 803 MB/s. One cluster of four operators had 80 million receipts and 30,000 transfers a second, and its last operator
+was wiped three times. The sources' files were in memory, and the rebuilt operator wrote 40.3 GB to the disk. No operator was limited to 2 cores.
+
+    vidalia-testbed measure recovery wipe@5000 wipe@5000 wipe@5000 --disk-directory DIR --directory /dev/shm/DIR \
+      --receipts 80000000 --accounts 2000000 --incompressible-terms --terms-bytes 444 --rate 30000 --seconds 275 \
+      --exclusive-disk --prune-history --report report.json
+
+| Link, MB/s | Until it has all terms and signs, s | Fetched, GB | Times fetched bytes / rate | Times 40.2 GB / rate | CPU, s | Peak memory, GB |
+|---|---|---|---|---|---|---|
+| 602 | 75.6 | 38.1 | 1.19 | 1.13 | 201 | 5.3 |
+| 614 | 73.7 | 38.1 | 1.19 | 1.13 | 194 | 5.5 |
+| 615 | 76.5 | 38.3 | 1.23 | 1.17 | 190 | 5.6 |
+
+All three meet the required 1.3. [Release 0.1.0](figures-recovery.md#empty-disk) had 1.04 by the second ratio, on Zen 5, and up to 1.42 without a link limit, which was not run again.
+The link also carries the live blocks. All 8.25 million transfers committed without a violation, with an acknowledgment p99 of 242 ms and a lag of at most 207 ms.
