@@ -104,3 +104,11 @@ was wiped three times. The sources' files were in memory, and the rebuilt operat
 
 All three meet the required 1.3. [Release 0.1.0](figures-recovery.md#empty-disk) had 1.04 by the second ratio, on Zen 5, and up to 1.42 without a link limit, which was not run again.
 The link also carries the live blocks. All 8.25 million transfers committed without a violation, with an acknowledgment p99 of 242 ms and a lag of at most 207 ms.
+
+Release 0.2.0 ran afterwards with `--seconds 255`, not alternately, on a third such machine, whose disk wrote 887 MB/s. Every transfer committed, with an acknowledgment p99 of 535 ms.
+
+| Link, MB/s | Until it signs, s | Fetched, GB | Times fetched bytes / rate | CPU, s | Peak memory, GB |
+|---|---|---|---|---|---|
+| 603 | 77.8 | 40.2 | 1.17 | 193 | 4.9 |
+| 607 | 82.7 | 40.2 | 1.25 | 210 | 5.0 |
+| 607 | 86.9 | 40.3 | **1.31** | 197 | 5.0 |
