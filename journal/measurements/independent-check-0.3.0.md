@@ -1,7 +1,8 @@
 # Check of the promises of release 0.3.0
 
 This is a review by a language model that wrote none of the product. It is no outside audit.
-It found no loss, fork or wrong answer. One period was late within the fault limit, by a known issue.
+It found no loss, fork or wrong answer. On `fe93a0bd`, one period was late within the limits, by a known issue.
+**The deadline of B5 is not confirmed for the two later commits**: their runs lacked CPU time and had many late periods, and one halted beyond the fault limit.
 
 ## Promises
 
@@ -54,7 +55,8 @@ Each local run had `vidalia-testbed run` on loopback, with data on tmpfs and 64 
   From run 10 on, it also asked for past checkpoints and compared the honest operators' listings, feeds and titles.
 
 The new checkers are scripts outside the repository. Each run also corrupted its own records in up to 18 ways: a lost or reordered write, a commit called expired, a second root, a false signature,
-a stale or altered proof, an accepted forgery or old key, a changed retired receipt, and omissions from portfolios, titles, feeds and history. Each corruption that a run had a record for was caught.
+a stale or altered proof, an accepted forgery or old key, a changed retired receipt, and omissions from portfolios, titles, feeds and history. Runs 4 to 8, 10, 11, 13, 14 and 17 caught all 18.
+Others lacked some kinds of record. Run 15 missed an emptied portfolio and run 19 an emptied feed, which was not analyzed.
 
 A preloaded library hid AVX-512 from every second operator, or from three of four in an overload. So one committee mixed both signature verifiers and both hash kernels, as a profile confirmed.
 
@@ -89,6 +91,14 @@ The machine had 32 cores, and other builds and tests ran on it throughout. Lag i
 | 10 | `fe93a0bd` | mixed, registrar | 7 | 60 | 56,878 | 71 to 153 | 247 | 0 |
 | 11 | `fe93a0bd` | mixed, registrar | 7 | 330 | 316,936 | 10 to 494 | 2,579 | 0 |
 | 12 | `fe93a0bd` | pruned | 4 | 240 | 1,346,736 | 10 to 394 | 6,074 | 7 |
+| 13 | `60079ee5` | mixed | 4 | 330 | 316,744 | 148 to 535 | 18,251 | 11 |
+| 14 | `60079ee5` | mixed, registrar | 7 | 330 | 309,732 | 132 to 535 | 12,087 | 9 |
+| 15 | `60079ee5` | overload | 4 | 140 | 570,855 | 148 to 303 | 6,066 | 7 |
+| 16 | `34117b76` | mixed | 4 | 330 | 169,492 | 76 to 163 | halt | 4, and all from second 175 |
+| 17 | `34117b76` | mixed, registrar | 7 | 330 | 315,636 | 105 to 163 | 28,763 | 32 |
+| 18 | `34117b76` | overload | 4 | 140 | 181,574 | 138 to 163 | 4,799 | 2 |
+| 19 | `34117b76` | the start of 17 | 7 | 170 | 162,684 | 76 to 133 | 14,838 | 7 |
+| 20 | `34117b76` | the start of 16 | 4 | 200 | 191,673 | about 90 to 130 | 10,462 | 4 |
 
 Runs 1 to 3 and 10 were rehearsals. Run 9 is the degraded scenario 201 with 5% deals and 33 faulty operators, which ran separately; only its six drivers' histories were checked.
 They have 3,864,170 submissions, 92,185 committed deals, 817,202 checkpoint proofs and 157,208 block proofs, and no unknown outcome.
@@ -99,6 +109,14 @@ They have 3,864,170 submissions, 92,185 committed deals, 817,202 checkpoint proo
 They stalled their views in a row, 6 s after the same four had timed out and left slack. That is the first row of the [known issues](../../docs/known-issues.md). The load average was about 180, so its share in the 4.2 s is unknown.
 
 **Late periods beyond the limits.** In runs 2 and 12, a killed process needed about 25 and 30 s to end on the starved core, so two of four operators were down at once. Run 12 had further late periods for 30 s after that.
+
+**Runs 13 to 20 lacked CPU time.** Sweeps of the simulator, repeated tests and the checks of earlier runs shared their cores. The median lag of the mixed runs was 450 to 900 ms, against under 100 ms in runs 4 to 8,
+and the four operators of run 18 got 57 s of CPU time, against 156 s in run 6. The schedule does not wait for a recovery, so faults overlapped. In run 13, the logs show that the wiped operator
+voted again only after 53 s, and the late periods fall in the two faults of that time. The late periods of runs 14, 17, 19 and 20 were not traced. No run on an idle machine followed, so a regression is not excluded by these runs.
+
+**A halt beyond the fault limit.** In run 16, a wiped operator had been killed twice during its rebuild and had not voted yet, when the disk of a second one was restored.
+With two of four vote logs incomplete, the registry halted, as [specified](../../docs/protocol/consensus.md#restart), and all four stayed at one height. No restart document was tried, so that run has no final proofs:
+the recorder could not confirm that its 870 commits were kept. Run 20 repeated those faults without a halt.
 
 **The newest changes.**
 
@@ -117,7 +135,9 @@ They stalled their views in a row, 6 s after the same four had timed out and lef
 - Run 1 expected a release in the feed of the holder, whom it does not name. The model was corrected.
 - In run 1, the recorder saw two lags above 3 s, because its own process sent the calls up to 2.8 s late. It then ran at a higher priority.
 - In runs 1 and 2, the recorder's audit ended before the newcomers or the wiped operator had finished their rebuild.
-- In run 11, an operator that was fetching its history after a wipe served a shorter page of a title than the others. A client continues such a page elsewhere.
-- In run 12, seven of eight lifecycle workers waited in vain for the verdict on an early request, which stayed `unknown` on the pruned registry. So that run has few lifecycle events. Its audit was started by hand after the script had failed.
+- In runs 11, 13, 17 and 18, an operator that had been wiped or had just joined served a shorter page of a title than the others. A client continues such a page elsewhere.
+- In run 13, a hash that began with 500 was taken for an HTTP status. Errors of the script ended one of two threads that ask single operators in run 14, and both in runs 15 and 18.
+- In run 12, seven of eight lifecycle workers waited in vain for the verdict on an early request, which stayed `unknown` on the pruned registry. So that run has few lifecycle events.
+- The final proofs of the new checker are missing in run 12 and incomplete in run 15, because the script asked an idle registry for a block proof without a nonce. The histories of runs 12 and 16 were read only by the testbed's checker.
 
 Not run: a power loss, a disk other than tmpfs, network delay or loss in the local runs, restart documents, an upgrade, and the full size on this machine.
