@@ -55,7 +55,7 @@ Each local run had `vidalia-testbed run` on loopback, with data on tmpfs and 64 
   From run 10 on, it also asked for past checkpoints and compared the honest operators' listings, feeds and titles.
 
 The new checkers are scripts outside the repository. Each run also corrupted its own records in up to 18 ways: a lost or reordered write, a commit called expired, a second root, a false signature,
-a stale or altered proof, an accepted forgery or old key, a changed retired receipt, and omissions from portfolios, titles, feeds and history. Runs 4 to 8, 10, 11, 13, 14 and 17 caught all 18.
+a stale or altered proof, an accepted forgery or old key, a changed retired receipt, and omissions from portfolios, titles, feeds and history. Runs 4 to 8, 10, 11, 13, 14, 17 and 20 caught all 18.
 Others lacked some kinds of record. Run 15 missed an emptied portfolio and run 19 an emptied feed, which was not analyzed.
 
 A preloaded library hid AVX-512 from every second operator, or from three of four in an overload. So one committee mixed both signature verifiers and both hash kernels, as a profile confirmed.
@@ -98,7 +98,7 @@ The machine had 32 cores, and other builds and tests ran on it throughout. Lag i
 | 17 | `34117b76` | mixed, registrar | 7 | 330 | 315,636 | 105 to 163 | 28,763 | 32 |
 | 18 | `34117b76` | overload | 4 | 140 | 181,574 | 138 to 163 | 4,799 | 2 |
 | 19 | `34117b76` | the start of 17 | 7 | 170 | 162,684 | 76 to 133 | 14,838 | 7 |
-| 20 | `34117b76` | the start of 16 | 4 | 200 | 191,673 | about 90 to 130 | 10,462 | 4 |
+| 20 | `34117b76` | the start of 16 | 4 | 200 | 191,673 | 78 to 133 | 10,462 | 4 |
 
 Runs 1 to 3 and 10 were rehearsals. Run 9 is the degraded scenario 201 with 5% deals and 33 faulty operators, which ran separately; only its six drivers' histories were checked.
 They have 3,864,170 submissions, 92,185 committed deals, 817,202 checkpoint proofs and 157,208 block proofs, and no unknown outcome.
