@@ -90,6 +90,11 @@ impl Schedule<'_> {
     /// Returns whether it has restored the backups.
     fn restore_all_backups(&mut self, members: &OperatorSet) -> Result<bool, Violation> {
         let epoch = self.governance.get_committee().epoch;
+        // The schedule follows the first member that switches, whose log may still lack the final block.
+        self.cluster.run_until(RESUMPTION_TIMEOUT_MS, |cluster| {
+            (members.iter().filter_map(|id| cluster.get_governance(*id)))
+                .all(|governance| governance.get_committee().epoch >= epoch)
+        })?;
         let backups = Vec::from_iter(
             members
                 .iter()
