@@ -104,6 +104,7 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [Check of the fixes to release 0.1.0](measurements/check-of-fixes.md)
 - [Checks of protocol version 4](measurements/checks-of-protocol-version-4.md)
 - [Throughput of one client process](measurements/client-throughput.md)
+- [Release 0.3.0 on 100 machines](measurements/cluster-0.3.0.md)
 - [Cold jobs over HTTPS](measurements/cold-jobs.md)
 - [Compound faults on 100 machines](measurements/compound-faults.md)
 - [Votes, ordering and pacing on the reference cluster](measurements/consensus-trade-offs.md)
@@ -137,6 +138,7 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [Packets on the slowest machine](measurements/packets.md)
 - [Comparing with peers](measurements/peer-benchmarks.md)
 - [From loopback to 100 machines](measurements/reference-cluster.md)
+- [The last checks of release 0.3.0](measurements/release-checks-0.3.0.md)
 - [The reproduction scripts against 0.3.0](measurements/reproduction-scripts-0.3.0.md)
 - [Rerun of the scripts that first showed the bugs](measurements/rerun-of-reproductions.md)
 - [Resharing on real processes under load](measurements/resharing-under-load.md)

@@ -81,3 +81,14 @@ JavaScript alone, 120 jobs at 5 a second, alternately, at a load average of 62 t
 | During the handshakes | 1.06 / 1.32 | 1.35 / **3.11** | 0.87 / 1.22 |
 
 The load hides the difference here. Both second runs were at a load average above 125.
+
+## Release 0.3.0 with idle cores
+
+Commit 34117b76 on 22 cores, beside fault schedules on ten others; 150 jobs at 10 a second, and none failed. Each cell has the p99 in seconds, healthy / 33 frozen. The operators have no delay between them,
+so on 100 machines JavaScript would be at about 1.5 s with a third frozen; that is an extrapolation.
+
+| Run | Rust | Command line | Python | JavaScript |
+|---|---|---|---|---|
+| 1 | 0.59 / 1.07 | 0.61 / 1.07 | 0.72 / 1.13 | 0.86 / 1.22 |
+| 2 | 0.79 / 1.03 | 0.60 / 1.06 | 0.69 / 1.13 | 0.78 / 1.23 |
+| 3 | 0.60 / 1.06 | 0.61 / 1.03 | 0.69 / 1.17 | 0.75 / 1.15 |

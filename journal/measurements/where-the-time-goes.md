@@ -328,3 +328,5 @@ What are the figures of release 0.3.0, on one commit, for every target that need
 
 - Degraded: 201, 9008 and 41015, which were tuned on, and 264707, 396855, 780993, 855298, 814704, 769385 and 135585, drawn at random.
 - Reference, all drawn at random: 901946, 266778, 858685, 605575, 341885, 127103, 874856, 917957, 282933 and 422786.
+
+[The results](cluster-0.3.0.md) have their own entry.
