@@ -22,10 +22,10 @@ registry was founded again after each scenario with a disk fault. **No run viola
 - **Reads.** Ten mirrors of 3 cores, which also generated the reads, served all 3,502,080 proofs of the third row in batches of 256. Of ten times as many they served 397,000 a second and refused most of the rest;
   1.2% failed with `not_signed`, and none was invalid. The writes' p99 rose by about 0.1 s, and a nonce read took 1.6 s.
 - **Overload**, 180,000 a second for 30 s on B: 96,500 committed a second with no leader replaced, and 87,800, or 91% of that, while 33 withheld votes and shares, with one honest leader replaced.
-- **The last row is a collapse**, three minutes later on the same machines: 38,600 a second. For 40 s, hosts took 1.8 to 2.3 of the 3 cores of two needed machines. The rate was 94,000 or more once that ended.
+- **The last row is a collapse**, three minutes later on the same machines: 38,600 a second. For 40 s, hosts took 1.8 to 2.3 of the 3 cores of two needed machines. Once that ended, the rate averaged 98,000.
 - **Kill of all**, with the start at once: in eight restarts the median operator signed after 7.7 to 10.1 s. The slowest took 10.9 to 17.6 s in seven, and **38.9 s** in one, on the machine that then lost 2 cores.
   In eight restarts with the degraded disks and network, the slowest took 18.5 to 25.9 s. Release 0.2.0 took 20 to 47 s on [other machines](where-the-time-goes.md#two-builds-and-release-020-on-one-set-of-machines).
-- An operator's memory peaked at 4.2 to 4.9 GiB, and at 5.2 GiB with 75,000 a second.
+- An operator's memory peaked at 4.2 to 4.9 GiB, and at up to 5.2 GiB with 75,000 a second or more.
 
 ## Degraded scenarios
 
@@ -86,7 +86,7 @@ Its first attempt sent nothing, because our script passed an option that it lack
 
 ## What is left
 
-Every miss with faults has one cause: with 33 faulty members, no honest machine can be left out, and the slowest has no reserve. CPU savings of a tenth did not change that. Untried:
+The misses with faults that we examined have one cause: with 33 faulty members, no honest machine can be left out, and the slowest has no reserve. CPU savings of a tenth did not change that. Untried:
 
 - An operator that is short of CPU time sheds all its clients at once; they cause [about 40% of its load](../decisions/starved-operators.md).
 - Fewer packets for each batch. The kernel and the tunnel take as much as the operator.

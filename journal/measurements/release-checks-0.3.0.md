@@ -28,8 +28,8 @@ The last runs of [that check](independent-check-0.3.0.md) lacked CPU time, so it
 | 17 faults in 330 s | 7 | 316,817 | 203 | 0 |
 | Overload for 140 s, on three cores with the driver | 4 | 1,075,920 | **3,212**, one late period | 0 |
 
-Each run caught all 18 corruptions of its record. In the first, a newcomer's answer for one title differed from the founders'; earlier such differences were shorter pages, and this one was not analyzed.
-The last run has ten unexpected outcomes, from a testbed that still had the false alarm for renewed swaps.
+Each run caught all 18 corruptions of its record. In the first, a newcomer's answer for one title did not reach the genesis state, like the shorter pages of earlier runs.
+The last run has ten unexpected outcomes, all swaps within one account: its testbed still had that false alarm. Its late period came 8 s after a wipe.
 
 ## Not shown
 
