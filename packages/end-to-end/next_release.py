@@ -7,12 +7,12 @@ from programs import PACKAGES_DIRECTORY, run_json_command
 
 _REPOSITORY = PACKAGES_DIRECTORY.parent
 _EDITS = {
-    "crates/types/src/rules.rs": {"NEWEST: Self = Self::V4;": "NEWEST: Self = Self(5);"},
-    # Protocol version 5 allows a split into two parts only.
+    "crates/types/src/rules.rs": {"NEWEST: Self = Self::V5;": "NEWEST: Self = Self(6);"},
+    # Protocol version 6 allows a split into two parts only.
     "crates/ledger/src/operations.rs": {
         "(2..=MAX_SPLIT_PARTS).contains(&quantities.len()),": """
             (2..=MAX_SPLIT_PARTS).contains(&quantities.len())
-                && (quantities.len() == 2 || !self.rules.has_version(ProtocolVersion(5))),"""
+                && (quantities.len() == 2 || !self.rules.has_version(ProtocolVersion(6))),"""
     },
 }
 

@@ -73,13 +73,13 @@ def _split_new_receipt(devnet: Devnet, receipt_number: str) -> str:
 
 
 def _upgrade_registry(devnet: Devnet, administrators: _Administrators, next_binary: str) -> None:
-    propose = "governance propose protocol-version 5 --json"
+    propose = "governance propose protocol-version 6 --json"
     for index in (0, 1):
         administrators.restart_operator(index, next_binary)
     for command in ("status", "governance list"):
-        expected = "and 1 others support it; operators 2, 3 support up to version 4"
+        expected = "and 1 others support it; operators 2, 3 support up to version 5"
         administrators.wait_for_output(0, command, expected)
-        administrators.wait_for_output(2, command, "operators 0, 1 support up to version 5")
+        administrators.wait_for_output(2, command, "operators 0, 1 support up to version 6")
     assert "operators 2, 3 do not support" in administrators.run_command(0, propose).stdout
     assert "upgrade it first" in administrators.run_command(2, propose).stdout
 
@@ -92,7 +92,7 @@ def _upgrade_registry(devnet: Devnet, administrators: _Administrators, next_bina
 
     # A rollback is possible until the activation, also while the proposal is open.
     administrators.restart_operator(3, devnet.binary)
-    administrators.wait_for_output(1, "status", "operators 3 support up to version 4")
+    administrators.wait_for_output(1, "status", "operators 3 support up to version 5")
     assert "operators 3 do not support" in administrators.run_command(1, approve).stderr
     administrators.restart_operator(3, next_binary)
 
@@ -102,15 +102,15 @@ def _upgrade_registry(devnet: Devnet, administrators: _Administrators, next_bina
     # Operator 3 is offline at the activation, and catches up across it.
     administrators.replace_binary(3, next_binary)
     administrators.run_command(2, approve).check_returncode()
-    administrators.wait_for_output(2, "governance list", "protocol version 5\n  ")
+    administrators.wait_for_output(2, "governance list", "protocol version 6\n  ")
     administrators.restart_operator(3, next_binary)
     for index in range(OPERATOR_COUNT):
-        administrators.wait_for_output(index, "governance list", "protocol version 5\n  ")
+        administrators.wait_for_output(index, "governance list", "protocol version 6\n  ")
         assert "invalid frames none" in administrators.run_command(index, "status").stdout
     assert _split_new_receipt(devnet, "A-2") == "invalid_operation"
 
     administrators.replace_binary(3, devnet.binary)
-    assert "protocol version 5 is required" in administrators.run_command(3, "node").stderr
+    assert "protocol version 6 is required" in administrators.run_command(3, "node").stderr
     administrators.restart_operator(3, next_binary)
 
 

@@ -33,8 +33,10 @@ impl ProtocolVersion {
     pub const V3: Self = Self(3);
     /// The rules of release 0.3.0.
     pub const V4: Self = Self(4);
+    /// Totals for the system table and for the work of a block.
+    pub const V5: Self = Self(5);
     /// The newest version that this build executes, at which a new registry starts.
-    pub const NEWEST: Self = Self::V4;
+    pub const NEWEST: Self = Self::V5;
 
     /// Checks that this build executes the version.
     pub fn check_support(self) -> Result<(), UnsupportedVersion> {

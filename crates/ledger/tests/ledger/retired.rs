@@ -188,7 +188,8 @@ fn execute_and_answer_like_an_operator_that_prunes_nothing() {
 fn create_pruned_operator() -> Harness {
     let mut genesis = build_test_genesis(40_000 + 3_600, 1, 0);
     genesis.test_state.as_mut().unwrap().active_receipt_count = Some(4_000);
-    let harness = Harness::from_genesis(genesis);
+    // The hashes of the files depend on the version.
+    let harness = Harness::from_genesis(genesis.with_protocol_version(ProtocolVersion::V4));
     assert_eq!(harness.reader.count_pruned_receipts(), CHUNK_LENGTH - 328);
     harness
 }
