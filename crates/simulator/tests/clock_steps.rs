@@ -285,6 +285,90 @@ fn keep_the_time_across_a_restart_of_all_processes() -> Result<(), Violation> {
     check_true_time(&mut cluster)
 }
 
+#[test]
+fn keep_the_time_across_restarts_of_processes_after_a_backward_step() -> Result<(), Violation> {
+    for step_ms in [-DAY_MS, -3_000] {
+        let scenario = Scenario::new(0, Setup::new(4));
+        let mut cluster = Cluster::open(&scenario)?;
+        cluster.run_for(2_000)?;
+        set_all_clocks(&mut cluster, step_ms);
+        for operator in list_operators() {
+            cluster.restart_process(operator)?;
+            cluster.run_for(4_000)?;
+            assert_eq!(get_clock_step(&cluster, operator), Some(step_ms));
+            check_true_time(&mut cluster)?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn add_up_small_steps_across_restarts_of_processes() -> Result<(), Violation> {
+    let scenario = Scenario::new(0, Setup::new(4));
+    let mut cluster = Cluster::open(&scenario)?;
+    cluster.run_for(2_000)?;
+    for step_count in 1..=4 {
+        set_all_clocks(&mut cluster, 1_500 * step_count);
+        cluster.run_for(3_000)?;
+        for operator in list_operators() {
+            cluster.restart_process(operator)?;
+        }
+        cluster.run_for(3_000)?;
+    }
+    assert_eq!(get_clock_step(&cluster, OperatorId(0)), Some(6_000));
+    check_true_time(&mut cluster)
+}
+
+#[test]
+fn keep_an_adopted_clock_across_a_restart_without_a_vote() -> Result<(), Violation> {
+    for step_ms in [-DAY_MS, DAY_MS] {
+        let scenario = Scenario::new(0, Setup::new(4));
+        let (mut cluster, operator) = (Cluster::open(&scenario)?, OperatorId(0));
+        cluster.run_for(2_000)?;
+        (1..4).for_each(|id| cluster.stop_operator(OperatorId(id)));
+        cluster.run_for(5_000)?;
+        cluster.set_clock_error(operator, step_ms);
+        cluster.deliver_input(0, Input::AdoptWallClock)?;
+        cluster.run_for(200)?;
+        cluster.restart_process(operator)?;
+        cluster.run_for(500)?;
+        assert_eq!(get_clock_step(&cluster, operator), None);
+    }
+    Ok(())
+}
+
+#[test]
+fn take_over_the_time_of_members_that_have_restarted_in_a_halt() -> Result<(), Violation> {
+    let scenario = Scenario::new(0, Setup::new(4));
+    let (mut cluster, rebooted) = (Cluster::open(&scenario)?, OperatorId(2));
+    cluster.run_for(2_000)?;
+    cluster.stop_operator(OperatorId(3));
+    cluster.set_filter(|_| Delivery::Drop);
+    (0..2).try_for_each(|id| cluster.restart_process(OperatorId(id)))?;
+    cluster.set_clock_error(rebooted, DAY_MS);
+    cluster.reboot_operator(rebooted)?;
+    cluster.set_filter(|_| Delivery::Deliver);
+    cluster.run_until_checkpoint(&[OperatorId(0)].into(), 20_000)?;
+    assert!(get_clock_step(&cluster, rebooted).is_some());
+    Ok(())
+}
+
+#[test]
+fn report_a_clock_that_is_behind_the_members_after_a_boot() -> Result<(), Violation> {
+    let scenario = Scenario::new(0, Setup::new(4));
+    let (mut cluster, operator) = (Cluster::open(&scenario)?, OperatorId(1));
+    cluster.run_for(2_000)?;
+    cluster.set_clock_error(operator, -3_000);
+    cluster.reboot_operator(operator)?;
+    cluster.run_for(6_000)?;
+    let step_ms = get_clock_step(&cluster, operator);
+    assert!(matches!(step_ms, Some(-3_200..=-2_800)), "{step_ms:?}");
+    cluster.set_clock_error(operator, 0);
+    cluster.run_for(3_000)?;
+    assert_eq!(get_clock_step(&cluster, operator), None);
+    check_true_time(&mut cluster)
+}
+
 /// Over `f` members have a wrong time here, which may stop signing but must not move it ahead.
 #[test]
 fn take_over_no_later_time_than_the_own_clock_has() -> Result<(), Violation> {

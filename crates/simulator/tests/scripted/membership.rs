@@ -1,6 +1,6 @@
 //! Committees that grow and shrink.
 
-use vidalia_replica::{Capability, Message};
+use vidalia_replica::{Capability, Message, Restriction};
 use vidalia_simulator::{Cluster, Delivery, OperatorSet, Scenario, Setup, Violation};
 use vidalia_sync::catch_up;
 use vidalia_types::{Now, OperatorId};
@@ -119,6 +119,39 @@ fn rejoin_without_identity_files_after_all_peers_were_replaced() {
     let (absent, retired) = (OperatorId(0), [1, 2, 3].map(OperatorId));
     replace_peers(&mut cluster, absent, retired);
     (cluster.run_until_checkpoint(&[absent].into(), 60_000)).unwrap();
+}
+
+#[test]
+fn rejoin_if_a_newcomer_fails_before_the_first_checkpoint_of_its_committee() -> Result<(), Violation>
+{
+    let scenario = Scenario::new(0, Setup::new(4));
+    let mut cluster = Cluster::open(&scenario)?;
+    let (absent, retired) = (OperatorId(0), [1, 2, 3].map(OperatorId));
+    cluster.stop_operator(absent);
+    let successors = [(); 3].map(|()| cluster.create_newcomer());
+    let failed = successors[2];
+    cluster.set_filter(move |envelope| match envelope.message {
+        Message::Signing(_) if envelope.from == failed || envelope.to == failed => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    cluster.propose_membership(&successors.into(), &retired.into());
+    cluster.run_until(60_000, |cluster| cluster.has_switched(failed))?;
+    cluster.run_for(10_000)?;
+    cluster.stop_operator(failed);
+    let may_stop = |cluster: &Cluster, operator| {
+        let status = cluster.get_frontend(operator).unwrap().get_status();
+        !(status.restrictions.get_restrictions()).contains(&Restriction::HandoverPending)
+    };
+    for operator in retired {
+        if may_stop(&cluster, operator) {
+            cluster.stop_operator(operator);
+        }
+    }
+    cluster.start_operator(absent)?;
+    cluster.run_until_checkpoint(&[absent].into(), 60_000)?;
+    cluster.run_until(10_000, |cluster| {
+        retired.iter().all(|operator| may_stop(cluster, *operator))
+    })
 }
 
 #[test]
