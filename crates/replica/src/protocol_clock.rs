@@ -3,12 +3,12 @@
 //! One bad time source can move the clocks of a quorum, and block time never decreases. So once the
 //! wall clock has stepped by over `MAX_STEP_MS` in total since it was adopted, the operator keeps to
 //! its monotonic clock. It adopts the wall clock on `Input::AdoptWallClock`, when that matches the
-//! protocol time of an honest member, and at its start unless its witness has an earlier time.
+//! protocol time of an honest member, and at its start unless its witness has a time.
 //!
 //! A member that restarts after the step has the bad time too. So a time that a current block or an
 //! administrator has *confirmed* is replaced only by a time that is confirmed as well, and an
 //! operator whose time no member has matched takes over the confirmed time of an honest member if that
-//! is earlier than its wall clock. A later time could not be undone.
+//! is earlier than its wall clock. A later time could not be undone, so it is only reported.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_types::{Committee, Now, OperatorId, Tally, limits::MAX_CLOCK_OFFSET_MS};
@@ -86,6 +86,8 @@ pub(crate) struct ProtocolClock {
     is_matched: bool,
     /// The lead of the wall clock over the protocol time at the last poll, if it has stepped.
     step_ms: Option<i64>,
+    /// The members' confirmed time, while it is later than the unmatched protocol time.
+    later_origin: Option<ClockOrigin>,
     /// What the members have reported since the last request.
     member_origins: Option<Tally<ClockOrigin>>,
     /// The `sent_ms` and `is_confirmed` of the last request.
@@ -93,18 +95,19 @@ pub(crate) struct ProtocolClock {
 }
 
 impl ProtocolClock {
-    /// Starts from `boot_origin_ms`, a result of `find_boot_origin_ms` in an earlier process, if that
-    /// is earlier than the wall clock. A later time could not be undone once a block has it.
+    /// Continues the time of an earlier process of this boot, whose `find_boot_origin_ms` has
+    /// returned `boot_origin_ms`. Without one, it starts from the wall clock.
     pub fn new(reading: Now, uptime_ms: u64, boot_origin_ms: Option<u64>) -> Self {
-        let kept_ms = boot_origin_ms
-            .map(|origin_ms| origin_ms.wrapping_add(uptime_ms + reading.monotonic_ms));
-        let unix_ms = reading.unix_ms.min(kept_ms.unwrap_or(u64::MAX));
+        let unix_ms = boot_origin_ms.map_or(reading.unix_ms, |origin_ms| {
+            origin_ms.wrapping_add(uptime_ms + reading.monotonic_ms)
+        });
         Self {
             origin: ClockOrigin::from_reading(Now { unix_ms, ..reading }),
             uptime_ms,
-            is_confirmed: false,
+            is_confirmed: boot_origin_ms.is_some(),
             is_matched: false,
             step_ms: None,
+            later_origin: None,
             member_origins: None,
             last_request: None,
         }
@@ -114,20 +117,22 @@ impl ProtocolClock {
         self.origin
     }
 
-    /// Returns the protocol time at the boot of the machine, if that time is confirmed.
-    pub fn find_boot_origin_ms(&self, reading: Now) -> Option<u64> {
-        let unix_ms = self.origin.correct_reading(reading).unix_ms;
-        (self.is_confirmed).then(|| unix_ms.wrapping_sub(self.uptime_ms + reading.monotonic_ms))
+    /// Returns the time of the machine's boot by the origin, if the protocol time is confirmed. It
+    /// excludes the steps within the tolerance, so that those keep adding up in the next process.
+    pub fn find_boot_origin_ms(&self) -> Option<u64> {
+        (self.is_confirmed).then(|| self.origin.unix_ms.wrapping_sub(self.uptime_ms))
     }
 
-    pub fn get_step_ms(&self) -> Option<i64> {
-        self.step_ms
+    /// Returns the lead of the wall clock over the protocol time if it has stepped, or else over a
+    /// later time of the members.
+    pub fn find_step_ms(&self, reading: Now) -> Option<i64> {
+        (self.step_ms).or_else(|| self.later_origin?.find_step_ms(reading))
     }
 
     /// Adopts the wall clock on the administrator's command.
     pub fn adopt_wall_clock(&mut self, reading: Now) {
         self.origin = ClockOrigin::from_reading(reading);
-        (self.is_confirmed, self.is_matched) = (true, true);
+        (self.is_confirmed, self.is_matched, self.later_origin) = (true, true, None);
     }
 
     /// Confirms the protocol time if it matches `timestamp_ms`, that of the newest committed block.
@@ -212,16 +217,19 @@ impl ProtocolClock {
             self.origin = ClockOrigin::from_reading(reading);
         } else if has_match(self.origin.correct_reading(reading)) {
             // The origin stays, so that steps within its tolerance keep adding up.
-        } else if !self.is_matched
-            && unix_ms < reading.unix_ms
-            && is_confirmed
-            && origins.count_matching(agrees).has_honest_member()
+        } else if self.is_matched
+            || !is_confirmed
+            || !origins.count_matching(agrees).has_honest_member()
         {
+            return None;
+        } else if unix_ms < reading.unix_ms {
             // The wall clock has not matched, although its lead may be below `MAX_STEP_MS`.
             self.origin = origin;
         } else {
+            self.later_origin = Some(origin);
             return None;
         }
+        self.later_origin = None;
         self.is_confirmed |= is_confirmed;
         // The first request may have waited for a connection, which makes its reports inexact.
         self.is_matched |= is_confirmed && round_trip_ms <= MAX_CLOCK_OFFSET_MS;

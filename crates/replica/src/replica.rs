@@ -379,7 +379,8 @@ impl Replica {
         }
     }
 
-    fn publish_status(&mut self, now: Now) {
+    fn publish_status(&mut self, reading: Now) {
+        let now = self.clock.get_origin().correct_reading(reading);
         self.next_status_ms = now.monotonic_ms + STATUS_INTERVAL_MS;
         let host = &self.host;
         let ceremony = if now.monotonic_ms >= self.next_ceremony_status_ms {
@@ -396,7 +397,7 @@ impl Replica {
             sync: (host.sync_client.as_ref()).map(|client| client.get_progress()),
             operator: host.local.id,
             rebuild_count: self.rebuild_count,
-            clock_step_ms: self.clock.get_step_ms(),
+            clock_step_ms: self.clock.find_step_ms(reading),
             latest_period,
             ceremony,
             ..Status::default()
@@ -567,8 +568,7 @@ impl Core for Replica {
         for job in self.host.server.start_jobs(now.monotonic_ms, may_respond) {
             self.host.run_job(job, CompletionKind::Served);
         }
-        if let Some(job) = (self.host.log).try_start_write(self.clock.find_boot_origin_ms(reading))
-        {
+        if let Some(job) = (self.host.log).try_start_write(self.clock.find_boot_origin_ms()) {
             self.host.run_job(job, CompletionKind::Logged);
         }
         if let Some(job) = self.host.block_signatures.try_start_write(now.monotonic_ms) {
@@ -581,7 +581,7 @@ impl Core for Replica {
             self.host.run_job(job, CompletionKind::ConflictWritten);
         }
         if now.monotonic_ms >= self.next_status_ms {
-            self.publish_status(now);
+            self.publish_status(reading);
         }
         Ok(std::mem::take(&mut self.host.actions))
     }

@@ -386,18 +386,37 @@ fn take_over_no_later_time_than_the_own_clock_has() -> Result<(), Violation> {
     check_true_time(&mut cluster)
 }
 
-#[test]
-fn resume_with_a_suspended_operator_only_on_command_after_its_peers_have_restarted() {
-    let scenario = Scenario::new(0, Setup::new(4));
-    let mut cluster = Cluster::open(&scenario).unwrap();
-    let (suspended, quorum) = (OperatorId(0), (0..3).map(OperatorId).collect());
+/// Stops operators 1 to 3, and returns when the confirmed time of operator 0 is 60 s behind its
+/// correct wall clock, as after a suspension.
+fn suspend_first_operator(scenario: &Scenario) -> Cluster<'_> {
+    let mut cluster = Cluster::open(scenario).unwrap();
     (1..4).for_each(|id| cluster.stop_operator(OperatorId(id)));
     cluster.run_for(60_000).unwrap();
-    // As after a suspension, its confirmed time is 60 s behind its correct wall clock.
-    cluster.set_clock_error(suspended, -60_000);
+    cluster.set_clock_error(OperatorId(0), -60_000);
     cluster.deliver_input(0, Input::AdoptWallClock).unwrap();
-    cluster.set_clock_error(suspended, 0);
+    cluster.set_clock_error(OperatorId(0), 0);
+    cluster
+}
+
+#[test]
+fn resume_with_a_suspended_operator_after_the_processes_of_its_peers_have_restarted() {
+    let scenario = Scenario::new(0, Setup::new(4));
+    let mut cluster = suspend_first_operator(&scenario);
     (1..3).for_each(|id| cluster.start_operator(OperatorId(id)).unwrap());
+    let quorum = (0..3).map(OperatorId).collect();
+    cluster.run_until_checkpoint(&quorum, 60_000).unwrap();
+}
+
+#[test]
+fn resume_with_a_suspended_operator_only_on_command_after_its_peers_have_rebooted() {
+    let scenario = Scenario::new(0, Setup::new(4));
+    let mut cluster = suspend_first_operator(&scenario);
+    for operator in (1..3).map(OperatorId) {
+        cluster.get_disks(operator).lose_witness();
+        cluster.accept_secrets(operator).unwrap();
+        cluster.start_operator(operator).unwrap();
+    }
+    let quorum = (0..3).map(OperatorId).collect();
     let has_resumed = cluster.run_until_checkpoint(&quorum, 120_000).is_ok();
     cluster.deliver_input(0, Input::AdoptWallClock).unwrap();
     cluster.run_until_checkpoint(&quorum, 60_000).unwrap();

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use vidalia_replica::accept_secrets;
+use vidalia_replica::{Input, accept_secrets};
 use vidalia_storage::StorageResult;
 use vidalia_types::OperatorId;
 
 use super::{Cluster, Disks};
-use crate::Violation;
+use crate::{OperatorSet, Violation};
 
 impl Cluster<'_> {
     /// Runs `vidalia restart accept-secrets` for `operator`, which may be running.
@@ -45,6 +45,11 @@ impl Cluster<'_> {
         self.accept_secrets(operator)
             .expect("the secrets are intact");
         self.start_operator(operator)
+    }
+
+    /// Sends SIGUSR2 to each of the running `operators`.
+    pub fn adopt_wall_clocks(&mut self, operators: &OperatorSet) -> Result<(), Violation> {
+        (operators.iter()).try_for_each(|id| self.deliver_input(id.0.into(), Input::AdoptWallClock))
     }
 
     fn stop_with_clock_error(&mut self, operator: OperatorId) -> &mut Disks {

@@ -117,6 +117,8 @@ impl Schedule<'_> {
         tracing::warn!(error_ms, "all members start with a future clock");
         self.cluster.start_with_future_clocks(members, error_ms)?;
         self.cluster.run_for(5_000)?;
-        self.cut_power(members)
+        self.cut_power(members)?;
+        self.end_outages()?;
+        self.cluster.adopt_wall_clocks(members)
     }
 }

@@ -12,6 +12,7 @@ fn halt_by_correcting_clocks(
 ) -> Result<(), Violation> {
     stop_operators(cluster, operators);
     start_operators(cluster, operators)?;
+    cluster.adopt_wall_clocks(operators)?;
     cluster.run_until_halted(operators)
 }
 

@@ -2,6 +2,7 @@
 
 use std::{process::Command, time::Duration};
 
+use rustix::process::Signal;
 use serde_json::Value;
 use vidalia_client::get_unix_ms;
 use vidalia_types::{OperatorId, Period};
@@ -25,6 +26,23 @@ pub fn start_with_clock_offset(
     command.env("LD_PRELOAD", str::from_utf8(&library).unwrap().trim());
     command.envs([("FAKETIME", offset), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")]);
     Process(command.spawn().unwrap())
+}
+
+/// Starts the four stopped operators, has each adopt its system clock, and stops them again.
+pub async fn adopt_corrected_clocks(cluster: &mut TestCluster) {
+    let operators = [0, 1, 2, 3].map(OperatorId);
+    for operator in operators {
+        cluster.processes.start_operator(operator).unwrap();
+        let url = cluster.get_url(operator, "/v1/status");
+        wait_for_success(&url).await;
+        (cluster.processes.signal_operator(operator, Signal::USR2)).unwrap();
+        wait_until("the operator has adopted its clock", async || {
+            let status = wait_for_success(&url).await.json;
+            (status["consensus"].is_object() && status["clock_step_ms"].is_null()).then_some(())
+        })
+        .await;
+    }
+    cluster.processes.kill_operators(&operators).unwrap();
 }
 
 /// Restarts a quorum 100 s ahead.

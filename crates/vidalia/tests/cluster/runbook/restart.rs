@@ -11,7 +11,10 @@ use vidalia_client::get_unix_ms;
 use vidalia_devnet::ClusterPlan;
 use vidalia_types::{OperatorId, Period};
 
-use super::{clock::start_with_clock_offset, copy_files, wait_until_healthy};
+use super::{
+    clock::{adopt_corrected_clocks, start_with_clock_offset},
+    copy_files, wait_until_healthy,
+};
 use crate::{
     archive::{list_objects, set_directory_archive},
     harness::{TestCluster, send_request, wait_for_success, wait_until},
@@ -250,6 +253,7 @@ async fn restart_after_future_periods_were_signed() {
     .await;
     wait_for_archived_segments(&cluster).await;
     drop(future_nodes);
+    adopt_corrected_clocks(&mut cluster).await;
     let document = draft_document(&mut cluster, 0..4).await;
     let [start, end] =
         ["start", "end"].map(|name| document["excluded_periods"][name].as_u64().unwrap());
