@@ -236,8 +236,10 @@ impl Replica {
             (Message::Sync(message), State::Running(running), _) if is_former => {
                 running.handle_former_sync_message(now, from, message)
             }
-            (message, ..) if is_former => {
+            (message, state, _) if is_former => {
+                // The report lets that operator stop, so absent members must not depend on it.
                 if matches!(message, Message::Consensus(message) if matches!(message.body, Body::Progress(_)))
+                    && matches!(state, State::Running(running) if !running.lacks_introduction())
                     && let Some(report) = self.host.server.try_report_height(now.monotonic_ms, from)
                 {
                     self.host.send_message(Recipient::Operator(from), report);

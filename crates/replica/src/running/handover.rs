@@ -67,7 +67,8 @@ impl Running {
         }
     }
 
-    /// Returns whether this operator has left, and no quorum is known to hold its last block.
+    /// Returns whether this operator has left, and no quorum is known to hold its last block and
+    /// an introduction.
     pub(super) fn is_handover_pending(&self, host: &Host) -> bool {
         let committee = self.governance.get_committee();
         self.governance.is_retired(host.local.id)
@@ -86,15 +87,18 @@ impl Running {
         self.is_retired(host) && !self.is_history_handover_pending(host)
     }
 
+    /// Returns whether a member that knows none of the committee could not learn of it from the driver.
+    pub fn lacks_introduction(&self) -> bool {
+        self.governance.get_committee().epoch > Epoch(1).max(self.introduction.0)
+    }
+
     /// Gives the driver a proof of each committee after that of the founders, once there is one.
     pub(super) fn update_introduction(&mut self, host: &mut Host, now: Now) {
-        let (epoch, (introduced, next_attempt_ms)) = (
-            self.governance.get_committee().epoch,
-            &mut self.introduction,
-        );
-        if epoch <= Epoch(1).max(*introduced) || now.monotonic_ms < *next_attempt_ms {
+        if !self.lacks_introduction() || now.monotonic_ms < self.introduction.1 {
             return;
         }
+        let epoch = self.governance.get_committee().epoch;
+        let (introduced, next_attempt_ms) = &mut self.introduction;
         *next_attempt_ms = now.monotonic_ms + PERIOD_MS;
         if let Ok(proof) = host
             .frontend
