@@ -96,6 +96,21 @@ impl Cluster<'_> {
         Ok(self.checker.block_proofs[first_index..].to_vec())
     }
 
+    /// Gives each open read the URLs of all machines, as a new registry file does. Its nonce and its
+    /// deadline stay.
+    pub(super) fn extend_reader_pools(&mut self) {
+        for key in Vec::from_iter(self.readers.pending.keys().copied()) {
+            let exchange = self.readers.remove_exchange(key, self.queue.now_ms);
+            let exchange = exchange.expect("the key is pending");
+            let pool = self.select_pool();
+            self.insert_exchange(
+                (exchange.target, exchange.nonce),
+                pool,
+                (exchange.start_ms, None),
+            );
+        }
+    }
+
     /// Checks the proofs that have arrived. `is_loading` lets a client start a read by nonce.
     pub(super) fn advance_readers(&mut self, is_loading: bool) -> Result<(), Violation> {
         self.check_block_reads()?;
@@ -190,11 +205,22 @@ impl Cluster<'_> {
         &mut self,
         target: BlockTarget,
         has_nonce: bool,
+        start: (u64, Option<usize>),
+    ) {
+        let pool = self.select_pool();
+        let nonce = has_nonce.then(|| Nonce(self.readers.rng.random()));
+        self.insert_exchange((target, nonce), pool, start);
+    }
+
+    fn insert_exchange(
+        &mut self,
+        (target, nonce): (BlockTarget, Option<Nonce>),
+        pool: usize,
         (start_ms, first_operator): (u64, Option<usize>),
     ) {
-        let (pool, readers) = (self.select_pool(), &mut self.readers);
+        let readers = &mut self.readers;
         let attempts = Attempts::new(Plan {
-            traffic: if has_nonce {
+            traffic: if nonce.is_some() {
                 Traffic::Nonce
             } else {
                 Traffic::Block
@@ -205,10 +231,7 @@ impl Cluster<'_> {
             first_operator,
             prefers_mirrors: false,
         });
-        let (key, nonce) = (
-            readers.exchange_count,
-            has_nonce.then(|| Nonce(readers.rng.random())),
-        );
+        let (key, next_poll_ms) = (readers.exchange_count, start_ms.max(self.queue.now_ms));
         readers.exchange_count += 1;
         let exchange = BlockExchange {
             target,
@@ -216,10 +239,10 @@ impl Cluster<'_> {
             start_ms,
             pool,
             attempts,
-            next_poll_ms: start_ms,
+            next_poll_ms,
         };
         readers.pending.insert(key, exchange);
-        (self.queue).schedule_event(start_ms, Event::Read(ReadEvent::Poll(key)));
+        (self.queue).schedule_event(next_poll_ms, Event::Read(ReadEvent::Poll(key)));
     }
 
     fn poll_exchange(&mut self, key: u64) {

@@ -17,6 +17,7 @@ impl Cluster<'_> {
         let id = OperatorId(self.machines.len() as u16);
         let (_, disks) = create_operator(&mut self.rng, id);
         self.machines.push(Machine::new(id, disks));
+        self.extend_reader_pools();
         id
     }
 
