@@ -197,6 +197,63 @@ fn sign_on_time_while_requests_for_unsigned_blocks_hold_pruning() -> Result<(), 
     Ok(())
 }
 
+/// Lets only operator 1 prune, and runs until it has neither the first 32 blocks nor their digests.
+fn prune_at_one_operator(scenario: &Scenario) -> Result<Cluster<'_>, Violation> {
+    let mut cluster = Cluster::open(scenario)?;
+    cluster.get_settings(OperatorId(1)).should_prune_history = true;
+    cluster.restart_process(OperatorId(1))?;
+    cluster.run_for(130_000)?;
+    assert!(get_first_height(&cluster) > Height(32));
+    Ok(cluster)
+}
+
+fn get_first_height(cluster: &Cluster) -> Height {
+    let frontend = cluster.get_frontend(OperatorId(1)).unwrap();
+    frontend.get_log().get_first_height()
+}
+
+/// Has operator 0 request one of `heights` every 2 s, and checks that operator 1 keeps pruning.
+fn check_pruning_during_requests(
+    cluster: &mut Cluster,
+    heights: impl Iterator<Item = u64>,
+) -> Result<(), Violation> {
+    let governance = cluster.get_governance(OperatorId(0)).unwrap();
+    let start_height = get_first_height(cluster);
+    for height in heights {
+        let request = SignatureRequest {
+            epoch: governance.get_committee().epoch,
+            subject: Subject::Height(Height(height)),
+            held_shares: 0,
+        };
+        let message = Message::Signing(SigningMessage::Requests(vec![request]));
+        cluster.inject_message(OperatorId(0), Recipient::All, &message)?;
+        cluster.run_for(2_000)?;
+        assert!(get_first_height(cluster) >= start_height);
+    }
+    assert!(get_first_height(cluster) > start_height);
+    Ok(())
+}
+
+#[test]
+fn keep_pruning_while_other_members_answer_requests_for_old_blocks() -> Result<(), Violation> {
+    let scenario = Scenario {
+        load_ms: 0,
+        ..Scenario::new(0, Setup::new(4))
+    };
+    check_pruning_during_requests(&mut prune_at_one_operator(&scenario)?, 1..=20)
+}
+
+#[test]
+fn keep_pruning_with_little_disk_space_while_a_member_repeats_a_request() -> Result<(), Violation> {
+    let scenario = Scenario {
+        load_ms: 0,
+        ..Scenario::new(0, Setup::new(4))
+    };
+    let mut cluster = prune_at_one_operator(&scenario)?;
+    (cluster.get_disks(OperatorId(1)).data).set_capacity(Some(1_000_000_000));
+    check_pruning_during_requests(&mut cluster, std::iter::repeat_n(1, 20))
+}
+
 #[test]
 fn reset_block_time_after_the_jump_was_pruned() {
     let scenario = Scenario {
@@ -212,6 +269,7 @@ fn reset_block_time_after_the_jump_was_pruned() {
     operators.iter().for_each(|id| cluster.stop_operator(*id));
     // Step 1 of the runbook, with the corrected clocks.
     (operators.iter()).for_each(|id| cluster.start_operator(*id).unwrap());
+    cluster.adopt_wall_clocks(&operators).unwrap();
     cluster.run_until_halted(&operators).unwrap();
     operators.iter().for_each(|id| cluster.stop_operator(*id));
     let (file, _) = cluster.restart_registry(&operators).unwrap();

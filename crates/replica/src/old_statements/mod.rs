@@ -4,8 +4,10 @@
 //! of a period follows from the last block in it. So an outage of any length loses nothing.
 
 mod backlog;
+mod missing;
 mod reads;
 
 pub use backlog::find_unsigned_height;
 pub(crate) use backlog::{BacklogPage, BacklogScan};
+pub(crate) use missing::MissingSubjects;
 pub(crate) use reads::read_statement;

@@ -10,6 +10,8 @@ use crate::{executor::Execution, old_statements::BacklogPage};
 
 pub(crate) struct LoadedStatements {
     pub start_ms: u64,
+    /// The least of the data and the bulk directory.
+    pub free_bytes: u64,
     pub statements: Vec<(Subject, Option<StoredStatement>)>,
 }
 

@@ -17,6 +17,9 @@ const MIN_LOAD_PAUSE_MS: u64 = 100;
 const LOAD_PAUSE_FACTOR: u64 = 3;
 /// A job that has stalled says nothing about the disk afterwards.
 const MAX_LOAD_PAUSE_MS: u64 = 3_000;
+/// With less free space, no request stops pruning or starts a backfill, because its sender may be
+/// faulty. It holds a snapshot, and what one request can add to the log at the peak load.
+const MIN_RETENTION_FREE_BYTES: u64 = 8_000_000_000;
 
 fn compute_load_pause_ms(job_duration_ms: u64) -> u64 {
     (LOAD_PAUSE_FACTOR * job_duration_ms).clamp(MIN_LOAD_PAUSE_MS, MAX_LOAD_PAUSE_MS)
@@ -65,7 +68,7 @@ impl Running {
             host.frontend.get_log(),
             self.governance.get_exclusions().clone(),
         );
-        let bulk = host.context.bulk.clone();
+        let (data, bulk) = (host.context.data.clone(), host.context.bulk.clone());
         let job = Job::new(Queue::Transfer, "read_statements", move || {
             let read = |subject| Ok((subject, read_statement(&log, &*bulk, &exclusions, subject)?));
             let statements = subjects
@@ -74,6 +77,7 @@ impl Running {
                 .collect::<StorageResult<_>>()?;
             Ok(LoadedStatements {
                 start_ms,
+                free_bytes: data.get_free_bytes()?.min(bulk.get_free_bytes()?),
                 statements,
             })
         });
@@ -88,6 +92,7 @@ impl Running {
     ) {
         let duration_ms = now.monotonic_ms - loaded.start_ms;
         self.next_load_ms = now.monotonic_ms + compute_load_pause_ms(duration_ms);
+        let has_space = loaded.free_bytes >= MIN_RETENTION_FREE_BYTES;
         for (subject, stored) in loaded.statements {
             let is_excluded = matches!(subject, Subject::Period(period) if self.governance.get_exclusions().contains_period(period));
             match stored {
@@ -98,13 +103,15 @@ impl Running {
                     Some(signature) => {
                         (host.frontend).publish_block_signature(digest.record.height, signature)
                     }
-                    None if digest.record.results.size > 0 => {
+                    None if digest.record.results.size > 0 && has_space => {
                         _ = self.backlog.try_extend_retention(now.monotonic_ms)
                     }
                     None => {}
                 },
                 // A quorum may need the share of this operator, which then needs the block.
                 None if host.settings.should_prune_history
+                    && has_space
+                    && (self.missing_subjects).record_request(now.monotonic_ms, subject)
                     && self.backlog.try_extend_retention(now.monotonic_ms) =>
                 {
                     self.repair.request_pruned_blocks(now)
