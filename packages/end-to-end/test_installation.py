@@ -57,12 +57,20 @@ def test_run_demo_from_unpacked_package(tmp_path: Path) -> None:
 
     # A removal or a purge deletes only what the package lists, or what these scripts name.
     assert not (root / "var").exists()
-    assert not (control / "conffiles").exists()
+    exclusion_file = "/etc/needrestart/conf.d/vidalia.conf"
+    assert (control / "conffiles").read_text().split() == [exclusion_file]
     for name in ("prerm", "postrm"):
         assert not re.search(
             r"/var/lib|\brm\b|tmpfiles|userdel|deluser", (control / name).read_text()
         )
     assert not re.search(r"invoke|systemctl.*start", (control / "postinst").read_text())
+    find_overrides = (
+        'do shift; %rules = %{$nrconf{override_rc}}; for $unit (@ARGV) {'
+        'print "$unit=$rules{$_} " for grep { $unit =~ $_ } keys %rules }'
+    )
+    units = ["vidalia.service", "vidalia-gateway.service", "nginx.service"]
+    overrides = run_command("perl", "-e", find_overrides, f"{root}{exclusion_file}", *units)
+    assert overrides.split() == ["vidalia.service=0", "vidalia-gateway.service=0"]
 
     for name in ("vidalia.service", "vidalia-gateway.service"):
         unit = next(root.rglob(name)).read_text()
