@@ -13,7 +13,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_types::{
-    Committee, OperatorId, Round, SafetyState, Tally, VoteData, limits::MAX_CLOCK_OFFSET_MS,
+    BlockHash, Committee, OperatorId, Round, SafetyState, Tally, VoteData,
+    limits::MAX_CLOCK_OFFSET_MS,
 };
 
 use crate::{
@@ -51,6 +52,19 @@ pub fn select_vote_state(
     match logged {
         Some(logged) if get_order(&logged) > get_order(&state) => return Some(logged),
         Some(logged) if logged.last_vote == state.last_vote => return Some(state),
+        // A start without this log, as on an unmounted volume, has cast no vote and lost nothing.
+        Some(logged)
+            if logged.epoch == state.epoch
+                && logged.last_vote.round >= state.last_vote.round
+                && state.last_vote.block_hash == BlockHash::default() =>
+        {
+            let locks = [state.lock, logged.lock];
+            return Some(SafetyState {
+                view_certificate: state.view_certificate,
+                lock: locks[usize::from(logged.lock.data.round >= state.lock.data.round)],
+                ..logged
+            });
+        }
         Some(_) => {}
         // A lost log also held the blocks and batches that the votes have promised.
         None => state.is_vote_log_incomplete |= state != SafetyState::default(),
@@ -188,7 +202,7 @@ impl ChainGuard {
 
 #[cfg(test)]
 mod tests {
-    use vidalia_types::{BlockHash, Height};
+    use vidalia_types::{Height, View};
 
     use super::*;
 
@@ -223,6 +237,29 @@ mod tests {
                 expected,
                 "{logged:?}, {witnessed:?}"
             );
+        }
+    }
+
+    #[test]
+    fn trust_log_again_after_a_start_without_it_only_if_it_has_the_last_vote() {
+        let (old, last) = (build_state(2), build_state(3));
+        let enter_view = |mut state: SafetyState| {
+            state.view_certificate.view = View(1);
+            state
+        };
+        let witnessed = select_vote_state(None, Some(last)).unwrap();
+        let after_reboot = SafetyState {
+            is_vote_log_incomplete: true,
+            ..SafetyState::default()
+        };
+        for (logged, witnessed, expected) in [
+            (last, witnessed, last),
+            (last, enter_view(witnessed), enter_view(last)),
+            (last, enter_view(after_reboot), enter_view(last)),
+            (old, witnessed, witnessed),
+        ] {
+            let actual = select_vote_state(Some(logged), Some(witnessed));
+            assert_eq!(actual, Some(expected), "{logged:?}, {witnessed:?}");
         }
     }
 }
