@@ -9,7 +9,7 @@ use vidalia_types::{Hash, OperatorId, PublicSharing, encode};
 
 use crate::{
     CeremonyId, Governance, GovernanceError,
-    ceremony_state::{CeremonyState, DealingEntry},
+    ceremony_state::{CeremonyState, DealingEntry, WITHDRAWN_REPORT},
     error::check_length,
 };
 
@@ -132,6 +132,24 @@ impl Governance {
             .count();
         if equal_count == ceremony.committee.get_quorum() {
             ceremony.agreement = Some((hash, now_ms));
+        }
+        Ok(())
+    }
+
+    /// A withdrawal is final for the attempt. A ready switch keeps its agreement until it is cancelled.
+    pub(crate) fn withdraw_report(
+        &mut self,
+        recipient: OperatorId,
+        id: CeremonyId,
+    ) -> Result<(), GovernanceError> {
+        let ceremony = self.require_ceremony(id, true)?;
+        if !ceremony.reports.contains_key(&recipient) || ceremony.has_withdrawn(recipient) {
+            return Err(GovernanceError::Redundant);
+        }
+        let ceremony = self.edit_ceremony();
+        ceremony.reports.insert(recipient, WITHDRAWN_REPORT);
+        if !ceremony.is_switch_ready && !ceremony.has_ready_quorum() {
+            ceremony.agreement = None;
         }
         Ok(())
     }

@@ -7,6 +7,9 @@ use vidalia_types::{Committee, EncryptionKey, Hash, OperatorId};
 
 use crate::CeremonyId;
 
+/// From protocol version 5, replaces a withdrawn report. It refers to no leaf.
+pub(crate) const WITHDRAWN_REPORT: Hash = Hash([0; 32]);
+
 /// The one dealing that the ledger stores for a dealer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct DealingEntry {
@@ -38,7 +41,7 @@ pub struct CeremonyState {
     /// In ledger order. Once `is_sharing_defined`, exactly the dealings that define the sharing.
     pub dealings: Vec<DealingEntry>,
     pub is_sharing_defined: bool,
-    /// Leaf hash of the `PublicSharing` that each recipient reported.
+    /// Leaf hash of the `PublicSharing` that each recipient reported, or `WITHDRAWN_REPORT`.
     pub reports: BTreeMap<OperatorId, Hash>,
     /// The report that a quorum made, and the time of that quorum.
     pub agreement: Option<(Hash, u64)>,
@@ -58,8 +61,17 @@ impl CeremonyState {
     }
 
     /// Returns whether a quorum of the recipients has made the agreed report.
-    pub(crate) fn has_ready_quorum(&self) -> bool {
+    pub fn has_ready_quorum(&self) -> bool {
         self.iterate_unready().count() <= self.committee.get_fault_limit()
+    }
+
+    pub fn has_withdrawn(&self, recipient: OperatorId) -> bool {
+        self.reports.get(&recipient) == Some(&WITHDRAWN_REPORT)
+    }
+
+    /// Returns whether a recipient has withdrawn its report, and no quorum is ready without it.
+    pub(crate) fn has_lost_ready_quorum(&self) -> bool {
+        !self.has_ready_quorum() && self.iterate_unready().any(|id| self.has_withdrawn(id))
     }
 
     pub fn find_dealing(&self, dealer: OperatorId) -> Option<&DealingEntry> {
@@ -68,12 +80,12 @@ impl CeremonyState {
             .find(|dealing| dealing.dealer == dealer)
     }
 
-    /// Iterates over the recipients that have not reported, or that contradict the agreement.
+    /// Iterates over the recipients that have not reported, have withdrawn, or contradict the agreement.
     pub fn iterate_unready(&self) -> impl Iterator<Item = OperatorId> {
         let is_unready = |operator: &OperatorId| match (self.reports.get(operator), &self.agreement)
         {
             (Some(report), Some((agreed, _))) => report != agreed,
-            (report, _) => report.is_none(),
+            (report, _) => report.is_none_or(|report| *report == WITHDRAWN_REPORT),
         };
         self.committee
             .members

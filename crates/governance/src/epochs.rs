@@ -188,8 +188,9 @@ impl Governance {
         };
         if ceremony.is_switch_ready {
             if block.height.0.is_multiple_of(CANCELLATION_INTERVAL_BLOCKS)
-                && self.is_switch_cancellable()
-                && self.is_change_approved(&ceremony.committee)
+                && (ceremony.has_lost_ready_quorum()
+                    || (self.is_switch_cancellable()
+                        && self.is_change_approved(&ceremony.committee)))
             {
                 self.edit_state().start_ceremony(now_ms);
             }
@@ -331,14 +332,19 @@ impl Governance {
     }
 
     /// Returns when a recipient that replaced its key restarts `ceremony`. That needs a timeout
-    /// without an agreement, and the timeout doubles with each attempt.
+    /// without an agreement, and the timeout doubles with each attempt. It is short after a withdrawal
+    /// if more recipients than can be faulty have replaced their keys, since no quorum is then left.
     fn find_rekeying_due_ms(&self, ceremony: &CeremonyState) -> Option<u64> {
-        let timeout_ms = (self.rules.parameters.switch_deadline_ms).max(MIN_ATTEMPT_TIMEOUT_MS);
         let is_key_replaced = |operator| {
             (ceremony.find_encryption_key(operator))
                 .is_some_and(|key| Some(key) != self.find_registered_key(operator))
         };
-        (ceremony.agreement.is_none() && ceremony.iterate_unready().any(is_key_replaced))
+        let replaced_count = (ceremony.iterate_unready().filter(|id| is_key_replaced(*id))).count();
+        let timeout_ms = match replaced_count > ceremony.committee.get_fault_limit() {
+            true if ceremony.has_lost_ready_quorum() => self.get_member_deadline_ms(),
+            _ => (self.rules.parameters.switch_deadline_ms).max(MIN_ATTEMPT_TIMEOUT_MS),
+        };
+        (ceremony.agreement.is_none() && replaced_count > 0)
             .then(|| compute_attempt_end_ms(ceremony, timeout_ms))
     }
 

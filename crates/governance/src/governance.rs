@@ -256,6 +256,7 @@ impl Governance {
                 self.apply_activation(block, signer, &activation)
             }
             GovernanceOperation::Withdraw(id) => self.withdraw_approval(now_ms, signer, id),
+            GovernanceOperation::WithdrawReport(ceremony) => self.withdraw_report(signer, ceremony),
         }
     }
 
@@ -339,9 +340,12 @@ impl Governance {
     }
 
     /// Returns whether the next block may end the epoch; see `compute_max_final_height` for later ones.
+    /// Voters run ahead of execution, so a withdrawn report changes this only by a cancellation.
     pub fn is_switch_ready(&self) -> bool {
-        self.get_running_ceremony()
-            .is_some_and(|ceremony| ceremony.is_switch_ready && ceremony.has_ready_quorum())
+        self.get_running_ceremony().is_some_and(|ceremony| {
+            let unreported = (ceremony.iterate_unready()).filter(|id| !ceremony.has_withdrawn(*id));
+            ceremony.is_switch_ready && unreported.count() <= ceremony.committee.get_fault_limit()
+        })
     }
 
     /// Returns the current and the incoming operators, sorted by id.

@@ -17,6 +17,7 @@ use vidalia_types::{
 
 use crate::{
     Governance,
+    ceremony_state::WITHDRAWN_REPORT,
     governance::{State, StateExtension},
 };
 
@@ -42,7 +43,8 @@ impl State {
             .chain(&self.ceremony)
             .flat_map(|ceremony| {
                 let dealings = ceremony.dealings.iter().map(|dealing| dealing.hash);
-                dealings.chain(ceremony.reports.values().copied())
+                let reports = ceremony.reports.values().copied();
+                dealings.chain(reports.filter(|report| *report != WITHDRAWN_REPORT))
             })
             .chain(self.proposals.iter().map(|proposal| proposal.id))
             .collect()

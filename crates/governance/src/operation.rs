@@ -258,6 +258,8 @@ pub enum GovernanceOperation {
     Activate(Activation),
     /// Withdraws the signer's approval of the open proposal with this id.
     Withdraw(Hash),
+    /// States that the signer has lost the share that it has reported, and cannot decrypt it again.
+    WithdrawReport(CeremonyId),
 }
 
 impl GovernanceOperation {
@@ -272,6 +274,7 @@ impl GovernanceOperation {
             }) => change.get_first_version(),
             Self::Propose(proposal) => proposal.change.get_first_version().max(ProtocolVersion::V2),
             Self::Withdraw(_) => ProtocolVersion::V2,
+            Self::WithdrawReport(_) => ProtocolVersion::V5,
             Self::Approve(_)
             | Self::RegisterKey { .. }
             | Self::RequestReshare { .. }

@@ -9,6 +9,7 @@ mod leaves;
 mod proposals;
 mod restart;
 mod summary;
+mod withdrawals;
 
 use vidalia_types::{Epoch, OperatorId, Parameters, ProtocolVersion};
 

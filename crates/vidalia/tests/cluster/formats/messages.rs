@@ -456,6 +456,10 @@ fn encode_expected_governance_operations() {
                 GovernanceOperation::Withdraw(HASH),
             ],
         ),
+        encode_values(
+            "version_5",
+            &[GovernanceOperation::WithdrawReport(ceremony)],
+        ),
     ];
     check_samples("governance-operations.txt", &samples.concat());
 }
