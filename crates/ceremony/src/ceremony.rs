@@ -311,6 +311,13 @@ impl Ceremony {
         self.shares.keys.clone()
     }
 
+    /// Returns whether the operator is a recipient of the running ceremony of `governance`, and cannot
+    /// obtain its share. It then counts as faulty, and must not help to end the epoch.
+    pub fn lacks_next_share(&self, governance: &Governance) -> bool {
+        (governance.get_running_ceremony())
+            .is_some_and(|ceremony| self.shares.lacks_share(ceremony, self.operator))
+    }
+
     pub fn get_status(&self) -> CeremonyStatus {
         CeremonyStatus {
             has_share: self.shares.get_current_share().is_some(),

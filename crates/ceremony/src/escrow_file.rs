@@ -64,9 +64,14 @@ pub struct EscrowedSecrets {
 }
 
 /// Returns the start of the names of all files of `identity`. Operators can share a directory.
-pub(crate) fn format_prefix(identity: &OperatorIdentity) -> String {
+pub fn format_escrow_stem(identity: &OperatorIdentity) -> String {
     let key = identity.identity_key.to_string();
-    format!("operator-{}-{key:.NAME_DIGIT_COUNT$}-", identity.id)
+    format!("operator-{}-{key:.NAME_DIGIT_COUNT$}", identity.id)
+}
+
+/// Returns the start of the names of the encrypted files of `identity`.
+pub(crate) fn format_prefix(identity: &OperatorIdentity) -> String {
+    format!("{}-", format_escrow_stem(identity))
 }
 
 impl EscrowedSecrets {

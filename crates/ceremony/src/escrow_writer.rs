@@ -21,17 +21,20 @@ const CHECK_INTERVAL_MS: u64 = 10_000;
 /// Duration of a job after which the status reports an error.
 const STALL_TIMEOUT_MS: u64 = 30_000;
 
+/// An escrow directory, and the key to which its next file is encrypted.
+pub type EscrowTarget = (Arc<dyn FileSystem>, EscrowPublicKey);
+
 /// Where an operator escrows its secrets.
 #[derive(Clone)]
 pub struct EscrowSettings {
-    pub public_key: EscrowPublicKey,
-    /// Only jobs call this, because the directory is remote and may fail or hang.
-    pub open_directory: Arc<dyn Fn() -> StorageResult<Arc<dyn FileSystem>> + Send + Sync>,
+    /// Only jobs call this, because the directory is remote and may fail or hang. Each calls it
+    /// again, because the administrator may have replaced the key.
+    pub open_target: Arc<dyn Fn() -> StorageResult<EscrowTarget> + Send + Sync>,
 }
 
 impl fmt::Debug for EscrowSettings {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "EscrowSettings({})", self.public_key)
+        formatter.write_str("EscrowSettings")
     }
 }
 
@@ -53,6 +56,8 @@ pub(crate) struct EscrowWriter {
     last_job: Option<(EscrowContent, u64)>,
     is_running: bool,
     stored_generation: Option<u64>,
+    /// The key to which the last successful job has encrypted.
+    pub public_key: Option<EscrowPublicKey>,
     pub error: Option<String>,
 }
 
@@ -65,6 +70,7 @@ impl EscrowWriter {
             last_job: None,
             is_running: false,
             stored_generation: None,
+            public_key: None,
             error: None,
         }
     }
@@ -79,7 +85,7 @@ impl EscrowWriter {
         now_ms: u64,
         generation: u64,
         get_secrets: impl FnOnce() -> EscrowedSecrets,
-    ) -> Option<Job<StorageResult<()>>> {
+    ) -> Option<Job<StorageResult<EscrowPublicKey>>> {
         let is_exclusive = self.complete_generation == Some(generation);
         let content = EscrowContent {
             generation,
@@ -106,13 +112,14 @@ impl EscrowWriter {
         }))
     }
 
-    pub fn finish_job(&mut self, result: StorageResult<()>) {
+    pub fn finish_job(&mut self, result: StorageResult<EscrowPublicKey>) {
         self.is_running = false;
         if let Err(error) = &result {
             tracing::error!(%error, "cannot escrow the epoch secrets; this operator registers no key and reports no readiness");
         }
         let content = self.last_job.filter(|_| result.is_ok());
         self.stored_generation = content.map(|(content, _)| content.generation);
+        self.public_key = result.as_ref().ok().copied().or(self.public_key);
         self.error = result.err().map(|error| error.to_string());
     }
 }
@@ -122,14 +129,15 @@ fn store_secrets(
     secrets: &EscrowedSecrets,
     should_erase_others: bool,
     entropy: &mut EntropySource,
-) -> StorageResult<()> {
-    let directory = (settings.open_directory)()?;
+) -> StorageResult<EscrowPublicKey> {
+    let (directory, public_key) = (settings.open_target)()?;
     // An operator that has left keeps nothing.
     let own_name = (!secrets.identity_file.is_vote_key_erased())
-        .then(|| secrets.store_file(&*directory, settings.public_key, &mut entropy.create_rng()))
+        .then(|| secrets.store_file(&*directory, public_key, &mut entropy.create_rng()))
         .transpose()?;
     list_files_with_prefix(&*directory, &format_prefix(secrets.get_identity()))?
         .iter()
         .filter(|name| should_erase_others && Some(*name) != own_name.as_ref())
-        .try_for_each(|name| erase_file(&*directory, name))
+        .try_for_each(|name| erase_file(&*directory, name))?;
+    Ok(public_key)
 }

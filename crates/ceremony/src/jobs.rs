@@ -12,7 +12,7 @@ use vidalia_dealing::{
 };
 use vidalia_governance::{CeremonyId, CeremonyState, DealingEntry, Governance};
 use vidalia_storage::StorageResult;
-use vidalia_types::{Job, OperatorId, PublicSharing, Queue, RegistryId};
+use vidalia_types::{EscrowPublicKey, Job, OperatorId, PublicSharing, Queue, RegistryId};
 
 use crate::key_store::DiskReport;
 
@@ -31,7 +31,7 @@ impl fmt::Debug for Completion {
 
 pub(crate) enum JobResult {
     Stored(StorageResult<DiskReport>),
-    Escrowed(StorageResult<()>),
+    Escrowed(StorageResult<EscrowPublicKey>),
     ForeignEntry,
     InvalidRecipients(Arc<DealingError>),
     Dealt(CeremonyId, Vec<u8>),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use vidalia_governance::Governance;
 use vidalia_storage::{FileSystem, StorageError, StorageResult};
-use vidalia_types::{Job, OperatorId, OperatorIdentity, Queue};
+use vidalia_types::{EscrowPublicKey, Job, OperatorId, OperatorIdentity, Queue};
 
 use crate::{
     escrow_file::EscrowedSecrets,
@@ -32,6 +32,8 @@ pub struct KeyFileStatus {
     pub foreign_files: Vec<String>,
     /// Why the last access to the escrow directory has failed.
     pub escrow_error: Option<String>,
+    /// The key to which the escrow was last encrypted.
+    pub escrow_public_key: Option<EscrowPublicKey>,
 }
 
 /// The progress of the quarantined files toward their erasure.
@@ -176,6 +178,7 @@ impl KeyStore {
     pub fn get_status(&self) -> KeyFileStatus {
         KeyFileStatus {
             escrow_error: self.escrow.as_ref().and_then(|escrow| escrow.error.clone()),
+            escrow_public_key: self.escrow.as_ref().and_then(|escrow| escrow.public_key),
             ..self.status.clone()
         }
     }
@@ -207,7 +210,10 @@ impl KeyStore {
     }
 
     /// Returns the job for the escrow that is due. Its result goes to `EscrowWriter::finish_job`.
-    pub fn try_start_escrow_job(&mut self, now_ms: u64) -> Option<Job<StorageResult<()>>> {
+    pub fn try_start_escrow_job(
+        &mut self,
+        now_ms: u64,
+    ) -> Option<Job<StorageResult<EscrowPublicKey>>> {
         let escrow = (self.escrow.as_mut()).filter(|_| !self.has_unwritten_changes)?;
         escrow.try_start_job(now_ms, self.file.generation, || EscrowedSecrets {
             identity_file: self.identity_file.clone(),
@@ -318,9 +324,8 @@ impl KeyStore {
         }
         self.status = KeyFileStatus {
             repaired_copy_count: self.status.repaired_copy_count + report.quarantined_count,
-            repair_error: None,
-            escrow_error: None,
             foreign_files: report.foreign_files,
+            ..KeyFileStatus::default()
         };
     }
 }

@@ -34,8 +34,10 @@ mod tests;
 
 pub use ceremony::{Action, Ceremony, CeremonyStatus};
 pub use error::CeremonyError;
-pub use escrow_file::{EscrowKey, EscrowedSecrets, read_escrow_files, restore_from_escrow};
-pub use escrow_writer::EscrowSettings;
+pub use escrow_file::{
+    EscrowKey, EscrowedSecrets, format_escrow_stem, read_escrow_files, restore_from_escrow,
+};
+pub use escrow_writer::{EscrowSettings, EscrowTarget};
 pub use identity_file::IDENTITY_FILE;
 pub use jobs::{Completion, build_dealing_context};
 pub use key_files::{KEY_FILES, list_foreign_files, list_key_file_faults};

@@ -29,6 +29,7 @@ pub(crate) enum Subject {
     /// With the number of dealings that the operator has found valid.
     Approvals(CeremonyId, usize),
     Report(CeremonyId),
+    Withdrawal(CeremonyId),
     Reseed(Period),
 }
 

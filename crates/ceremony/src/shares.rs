@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use vidalia_crypto::{BlsSecretKey, EpochKeys};
 use vidalia_dealing::DealingError;
 use vidalia_governance::{CeremonyId, CeremonyState, Governance, GovernanceOperation};
-use vidalia_types::{OperatorId, PublicSharing};
+use vidalia_types::{OperatorId, ProtocolVersion, PublicSharing};
 
 use crate::{
     attempt::RESHARING_STAGGER_MS, jobs::JobBuilder, key_ring::access_secrets, key_store::KeyStore,
@@ -45,6 +45,12 @@ impl Shares {
 
     pub fn get_current_share(&self) -> Option<&BlsSecretKey> {
         self.keys.as_ref()?.share.as_ref()
+    }
+
+    /// Returns whether `operator` is a recipient of `ceremony`, and cannot obtain its share.
+    pub fn lacks_share(&self, ceremony: &CeremonyState, operator: OperatorId) -> bool {
+        self.store.get_ring().lacks_share(ceremony, operator)
+            || matches!(self.decryptions.get(&ceremony.id), Some(Decryption::Failed))
     }
 
     pub fn record_decryption(
@@ -186,6 +192,16 @@ impl Shares {
     fn plan_report(&mut self, pass: &mut Pass<'_>, ceremony: &CeremonyState) {
         let has_reported = ceremony.reports.contains_key(&pass.operator);
         if has_reported && self.store.get_ring().find_share(ceremony.id).is_some() {
+            return;
+        }
+        if has_reported && self.lacks_share(ceremony, pass.operator) {
+            if pass.governance.get_rules().has_version(ProtocolVersion::V5)
+                && !ceremony.has_withdrawn(pass.operator)
+            {
+                pass.require_operation(Subject::Withdrawal(ceremony.id), || {
+                    GovernanceOperation::WithdrawReport(ceremony.id)
+                });
+            }
             return;
         }
         if self.is_decryption_due(pass, ceremony) {

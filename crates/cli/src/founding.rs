@@ -32,6 +32,16 @@ pub struct OperatorContact {
     pub api_url: String,
 }
 
+/// Fails if `directory` has the configuration of an operator.
+pub fn check_new_directory(directory: &Path) -> Result<()> {
+    let config_file = directory.join(CONFIG_FILE);
+    ensure!(
+        !config_file.exists(),
+        UsageError(format!("{} already exists", config_file.display()))
+    );
+    Ok(())
+}
+
 /// Creates an operator in `directory`: its secrets, its initial vote log, its witness,
 /// `IDENTITY_FILE`, and `CONFIG_FILE` with the content `config`.
 pub fn initialize_operator(
@@ -39,11 +49,7 @@ pub fn initialize_operator(
     config: &Config,
     contact: OperatorContact,
 ) -> Result<OperatorIdentity> {
-    let config_file = directory.join(CONFIG_FILE);
-    ensure!(
-        !config_file.exists(),
-        UsageError(format!("{} already exists", config_file.display()))
-    );
+    check_new_directory(directory)?;
     let resolved = config.clone().resolve_paths(directory);
     resolved.check_values().map_err(UsageError)?;
     let directories = Directories::open_locked(&resolved)?;
@@ -69,7 +75,7 @@ pub fn initialize_operator(
         signature: Some(OperatorSecrets::load(&secrets)?.sign_identity()),
     };
     write_json(&directory.join(IDENTITY_FILE), &document)?;
-    config.save_file(&config_file)?;
+    config.save_file(&directory.join(CONFIG_FILE))?;
     Ok(document.identity)
 }
 

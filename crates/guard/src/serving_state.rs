@@ -47,7 +47,7 @@ pub enum Capability {
     ReadLatestCheckpoint,
     /// Choose the checkpoint of a proof whose period the caller did not name.
     ProveLatest,
-    /// Pass health checks.
+    /// Count as caught up, with periods that are signed on time. `check_health` requires more.
     PassHealthCheck,
 }
 
@@ -107,6 +107,10 @@ pub enum Restriction {
     VoteLogUnconfirmed,
     #[error("the operator has no key share")]
     NoShare,
+    #[error(
+        "the operator cannot decrypt its share of the running ceremony, so it counts as faulty until a later one; restore no other operator meanwhile"
+    )]
+    NoNextShare,
     #[error(
         "the operator releases no share, because a write of signed-block.public has not succeeded for {MAX_CHECKPOINT_LAG_MS} ms; check the disk of secrets_directory"
     )]
@@ -184,6 +188,8 @@ impl Restriction {
             Self::SecretsStalled => capability == PassHealthCheck,
             Self::ReadsStalled => capability == PassHealthCheck,
             Self::NoShare => capability == Sign,
+            // Its current share still signs.
+            Self::NoNextShare => capability == ReportReady,
             Self::NoCheckpoint => {
                 matches!(capability, AdmitClients | AdmitGovernance | PassHealthCheck)
             }
@@ -244,6 +250,22 @@ impl ServingState {
 
     pub fn has_capability(&self, capability: Capability) -> bool {
         self.check_capability(capability).is_ok()
+    }
+
+    /// Checks that the operator does not count as faulty (`docs/guarantees.md`), and that periods are
+    /// signed on time. `/readyz`, `status` and `doctor` all use this. Every restriction fails it,
+    /// except those of a newcomer or a removed operator that has no fault.
+    pub fn check_health(&self) -> Result<(), Restriction> {
+        use Restriction::*;
+        let is_member = !self.restrictions.contains(&NotMember);
+        let is_fault = |restriction: &Restriction| match restriction {
+            NotMember | HandoverPending | HistoryHandoverPending => false,
+            NoShare => is_member,
+            HistoryIncomplete => !is_member,
+            _ => true,
+        };
+        let fault = self.restrictions.iter().copied().find(is_fault);
+        fault.map_or(Ok(()), Err)
     }
 
     /// Checks that the operator votes and signs, and that periods are signed on time.

@@ -31,6 +31,8 @@ pub struct Diagnostics {
     pub disks: BTreeMap<String, DiskUsage>,
     pub resources: BTreeMap<String, ResourceUsage>,
     pub archive: Option<ArchiveStatus>,
+    #[serde(default)]
+    pub damaged_retired_file_count: usize,
 }
 
 pub(crate) fn build_metrics_route(metrics: Registry) -> Router {
@@ -64,6 +66,8 @@ pub(crate) fn build_admin_router(
             disks: node.disks.get_usage(),
             resources: list_resources(node.frontend.get_ledger()),
             archive: node.get_archive_status(),
+            damaged_retired_file_count: (node.frontend.get_ledger())
+                .map_or(0, |ledger| ledger.count_damaged_files()),
         })
     };
     finish_router(build_metrics_route(metrics).route("/v1/diagnostics", get(get_diagnostics)))

@@ -13,6 +13,8 @@ use vidalia_storage::{
 };
 use vidalia_types::RegistryId;
 
+use crate::directory_marker::PathRecord;
+
 /// In a separate bulk directory: the id of its registry.
 const REGISTRY_FILE: &str = "registry-id";
 /// In the data directory: the last path of the separate bulk directory.
@@ -30,19 +32,18 @@ pub(crate) fn read_registry_marker(
     Ok(ignore_corruption(read_atomic_file(directory, REGISTRY_FILE, FORMAT_VERSION))?.flatten())
 }
 
-fn read_bulk_path(data: &dyn FileSystem) -> StorageResult<Option<String>> {
-    Ok(ignore_corruption(read_atomic_file(data, BULK_PATH_FILE, FORMAT_VERSION))?.flatten())
+fn get_path_record(context: &LedgerContext) -> PathRecord<'_> {
+    PathRecord {
+        directory: &*context.data,
+        name: BULK_PATH_FILE,
+    }
 }
 
 /// Returns the path of the separate bulk directory that the data directory was used with, if the
 /// configured one has none of its files.
 pub(crate) fn find_missing_bulk_path(context: &LedgerContext) -> StorageResult<Option<String>> {
-    for prefix in [REGISTRY_FILE, TERMS_PREFIX, MANIFEST_PREFIX] {
-        if !context.bulk.list_files_with_prefix(prefix)?.is_empty() {
-            return Ok(None);
-        }
-    }
-    read_bulk_path(&*context.data)
+    let marker_prefixes = [REGISTRY_FILE, TERMS_PREFIX, MANIFEST_PREFIX];
+    get_path_record(context).find_missing_path(&*context.bulk, &marker_prefixes)
 }
 
 /// Compares the content of the files `name` in the data and the bulk directory. Returns
@@ -139,10 +140,7 @@ pub(crate) fn write_markers(context: &LedgerContext) -> StorageResult<()> {
         let registry_id = context.genesis.compute_registry_id();
         write_atomic_file(bulk, REGISTRY_FILE, FORMAT_VERSION, &registry_id)?;
     }
-    if read_bulk_path(data)? != Some(bulk.get_location()) {
-        write_atomic_file(data, BULK_PATH_FILE, FORMAT_VERSION, &bulk.get_location())?;
-    }
-    Ok(())
+    get_path_record(context).store_path(bulk)
 }
 
 #[cfg(test)]

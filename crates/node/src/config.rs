@@ -4,13 +4,10 @@ use std::{
     net::{Ipv4Addr, SocketAddr, SocketAddrV4},
     num::NonZero,
     path::{Path, PathBuf},
-    sync::Arc,
 };
 
 use serde::{Deserialize, Serialize};
-use vidalia_ceremony::EscrowSettings;
 use vidalia_governance::IdentityDocument;
-use vidalia_storage::DiskFileSystem;
 use vidalia_system::files::{FileError, read_json, read_text, write_text};
 use vidalia_types::{BlsPublicKey, EscrowPublicKey, FileVersion, OperatorId, OperatorIdentity};
 
@@ -36,6 +33,9 @@ pub struct Config {
     /// The directory of the configuration file.
     #[serde(skip)]
     pub directory: PathBuf,
+    /// The configuration file, if it was loaded from one.
+    #[serde(skip)]
+    pub file: Option<PathBuf>,
     pub secrets_directory: PathBuf,
     /// Where the secrets are stored, encrypted to `escrow_public_key`; best on another machine.
     pub escrow_directory: Option<PathBuf>,
@@ -192,6 +192,7 @@ impl Config {
             genesis_file: "genesis.json".into(),
             data_directory: DEFAULT_DATA_DIRECTORY.into(),
             directory: PathBuf::new(),
+            file: None,
             secrets_directory: "secrets".into(),
             escrow_directory: None,
             escrow_public_key: None,
@@ -215,7 +216,8 @@ impl Config {
         let config: Self = toml::from_str(&text).map_err(|cause| FileError::new(path, cause))?;
         let absolute_path =
             std::path::absolute(path).map_err(|cause| FileError::new(path, cause))?;
-        let config = config.resolve_paths(absolute_path.parent().unwrap_or(&absolute_path));
+        let mut config = config.resolve_paths(absolute_path.parent().unwrap_or(&absolute_path));
+        config.file = Some(absolute_path);
         config
             .check_values()
             .map_err(|cause| FileError::new(path, cause))?;
@@ -229,14 +231,6 @@ impl Config {
 
     pub fn get_bulk_directory(&self) -> &Path {
         self.bulk_directory.as_ref().unwrap_or(&self.data_directory)
-    }
-
-    pub fn build_escrow_settings(&self) -> Option<EscrowSettings> {
-        let directory = self.escrow_directory.clone()?;
-        Some(EscrowSettings {
-            public_key: self.escrow_public_key?,
-            open_directory: Arc::new(move || Ok(Arc::new(DiskFileSystem::open(&directory)?))),
-        })
     }
 
     /// Returns the API, peer and administrative address.
@@ -350,6 +344,7 @@ mod tests {
         assert!(config.admin.listen_address.ip().is_loopback());
         let (directory, copy) = load_text(&toml::to_string(&config).unwrap());
         let expected = Config {
+            file: Some(directory.join("config.toml")),
             directory,
             ..config
         };

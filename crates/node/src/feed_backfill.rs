@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use vidalia_replica::Frontend;
+use vidalia_replica::{Capability, Frontend};
 use vidalia_storage::{LogReader, StorageResult};
 use vidalia_types::Exclusions;
 
@@ -40,7 +40,7 @@ pub(crate) fn start_feed_backfill(feed: CheckpointFeed, frontend: Frontend) -> s
     let run_polls = move || {
         loop {
             std::thread::sleep(POLL_INTERVAL);
-            if frontend.get_status().is_ready
+            if (frontend.get_status().restrictions).has_capability(Capability::PassHealthCheck)
                 && let Some(governance) = frontend.get_governance()
                 && let Err(error) = publish_stored_checkpoints(
                     &feed,

@@ -100,7 +100,7 @@ fn write_status(writer: &mut MetricWriter<'_>, status: &Status) -> fmt::Result {
     #[rustfmt::skip]
     let gauges = [
         ("signing", "Whether the operator votes and signs", status.signing.into()),
-        ("ready", "Whether it is caught up and periods are on time", status.is_ready.into()),
+        ("ready", "Whether it has no fault and periods are on time", status.is_ready.into()),
         ("clock_stepped", "Whether a step of the system clock is ignored", status.clock_step_ms.is_some().into()),
         ("history_complete", "Whether the backfill has finished", status.is_history_complete.into()),
         ("height", "Last executed block", status.height.0),

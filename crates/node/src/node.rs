@@ -37,6 +37,8 @@ use crate::{
     disk_usage::DiskMonitor,
     driver::{CoreHandle, Driver},
     error::NodeError,
+    escrow_directory::build_escrow_settings,
+    escrow_key::secure_escrow_key,
     history_service::HistoryService,
     http::serve_http,
     initial_log::move_initial_log,
@@ -44,7 +46,7 @@ use crate::{
     listener::{bind_listener, raise_descriptor_limit},
     metered_scheme::MeteredScheme,
     metrics::NodeCollector,
-    preflight::{PreflightError, check_stored_data, open_archive},
+    preflight::{PreflightError, check_descriptor_limit, check_stored_data, open_archive},
     stage_trace::StageTrace,
     transport::{Transport, TransportSettings, TransportStatistics},
     upgrade,
@@ -67,15 +69,18 @@ pub fn run_node<C: Core>(
     open_core: impl FnOnce(Environment, Now) -> Result<C, FatalError>,
     wrap_router: impl FnOnce(Router) -> Router,
 ) -> Result<(), NodeError> {
+    let runtime = prepare_process(config.get_cpu_count())?;
+    let context = runtime.enter();
+    // Without a handler, this signal would end a start that waits for a lock or frees disk space.
+    let clock_signal = signal(SignalKind::user_defined2())?;
+    check_descriptor_limit()?;
     let genesis: Arc<Genesis> = Arc::new(read_json(&config.genesis_file)?);
     let directories = Directories::open_locked(config)?;
     let secrets = load_secrets(config, &genesis, &*directories.secrets)?;
+    secure_escrow_key(config)?;
     upgrade::remove_finished_change(&*directories.secrets).map_err(FatalError::from)?;
     let archive = prepare_storage(config, genesis.clone(), &directories)?;
-    let runtime = prepare_process(config.get_cpu_count())?;
-    let context = runtime.enter();
     let shutdown = listen_for_shutdown()?;
-    let clock_signal = signal(SignalKind::user_defined2())?;
     let api_listener = bind_listener(config.api.listen_address)?;
     let admin_listener = bind_listener(config.admin.listen_address)?;
     let registry_id = genesis.compute_registry_id();
@@ -183,7 +188,7 @@ pub fn prepare_storage(
 /// Removes the files of release 0.2.0 that the witness has replaced.
 fn remove_obsolete_files(directories: &Directories) {
     for (directory, name) in [
-        (&directories.secrets, "origin.public"),
+        (&directories.secrets, upgrade::ORIGIN_FILE),
         (&directories.secrets, "last-write.public"),
         (&directories.data, "clock.json"),
     ] {
@@ -295,7 +300,12 @@ pub fn load_secrets(
     founder
         .map_or(Ok(()), |founder| secrets.check_identity(founder))
         .map_err(build_error)?;
-    upgrade::check_pending_change(directory, genesis.compute_registry_id())
+    let registry_id = genesis.compute_registry_id();
+    upgrade::check_pending_change(directory, registry_id)
+        .and_then(|()| {
+            let directory = Arc::new(DiskFileSystem::open(&config.secrets_directory)?);
+            upgrade::check_unfinished_change(directory, registry_id, config.operator)
+        })
         .map_err(|error| FileError::new(&config.secrets_directory, error))?;
     Ok(secrets)
 }
@@ -312,7 +322,7 @@ pub fn confirm_operator(
     let directory: Arc<dyn FileSystem> =
         Arc::new(DiskFileSystem::open(path).map_err(FatalError::from)?);
     let secrets = load_secrets(config, genesis, &*directory)?;
-    let witness = WitnessFile::open(config, &secrets.identity)?;
+    let witness = WitnessFile::open_for_administrator(config, &secrets.identity)?;
     Ok(
         accept_secrets(&directory, &witness, genesis.compute_registry_id())
             .map_err(FatalError::from)?,
@@ -330,7 +340,7 @@ fn build_environment(
     let settings = Settings {
         pinned_group_key: config.group_public_key,
         extra_peers: config.peers.read_identities()?,
-        escrow: config.build_escrow_settings(),
+        escrow: build_escrow_settings(config, directories.secrets.clone(), identity.clone()),
         should_prune_history: config.prune_history,
         archive: archive.map(|store| store as _),
         sync_bytes_per_second: config.peers.sync_bytes_per_second.map(u64::from),

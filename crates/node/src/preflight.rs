@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
 
+use rustix::process::{Resource, getrlimit};
 use vidalia_ledger::{LedgerContext, LedgerError, read_served_manifests};
 use vidalia_replica::read_known_peers;
 use vidalia_storage::{
@@ -18,6 +19,9 @@ use crate::{
     },
     config::Config,
 };
+
+/// Peers and files keep up to 3,072 descriptors, and a failed open of the log ends the process.
+const MIN_DESCRIPTOR_LIMIT: u64 = 4_096;
 
 /// Why an operator must not start on its files.
 #[derive(Debug, thiserror::Error)]
@@ -39,12 +43,27 @@ pub enum PreflightError {
         marker_file.display()
     )]
     MissingBulk { path: String, marker_file: PathBuf },
+    #[error(
+        "expected a hard limit of at least {MIN_DESCRIPTOR_LIMIT} open files, got {0}; raise LimitNOFILE or `ulimit -Hn`"
+    )]
+    DescriptorLimit(u64),
 }
 
 impl PreflightError {
     /// Returns whether every restart fails until the configuration changes.
     pub fn is_configuration_error(&self) -> bool {
-        matches!(self, Self::Archive(_) | Self::Mismatch(_))
+        matches!(
+            self,
+            Self::Archive(_) | Self::Mismatch(_) | Self::DescriptorLimit(_)
+        )
+    }
+}
+
+/// Checks the limit of open files that this process can raise itself to.
+pub fn check_descriptor_limit() -> Result<(), PreflightError> {
+    match getrlimit(Resource::Nofile).maximum {
+        Some(limit) if limit < MIN_DESCRIPTOR_LIMIT => Err(PreflightError::DescriptorLimit(limit)),
+        _ => Ok(()),
     }
 }
 

@@ -13,6 +13,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rustix::{fs::OFlags, process::geteuid};
+use vidalia_ceremony::IDENTITY_FILE;
 use vidalia_replica::{WitnessRecord, WitnessStore, accept_secrets};
 use vidalia_storage::{
     CHECKSUM_BYTES, FileFormat, FileSystem, HEADER_BYTES, StorageError, StorageResult,
@@ -44,6 +45,8 @@ pub struct WitnessFile {
     path: PathBuf,
     owner: Owner,
     default_path: PathBuf,
+    /// Whether it replaces the witness of an earlier operator in the same directory.
+    is_new_operator: bool,
 }
 
 fn encode_file(owner: &Owner, record: &WitnessRecord) -> Vec<u8> {
@@ -115,6 +118,7 @@ impl WitnessFile {
             path: (config.witness_file.clone()).unwrap_or(default_path.clone()),
             default_path,
             owner,
+            is_new_operator: false,
         })
     }
 
@@ -124,6 +128,29 @@ impl WitnessFile {
         file.edit_file(&|_| ())
             .map_err(|cause| FileError::new(&file.path, cause))?;
         Ok(file)
+    }
+
+    /// Like `open`, for a command beside the node. Each user has other default witnesses, so it
+    /// creates one only for the owner of the secrets.
+    pub fn open_for_administrator(
+        config: &Config,
+        identity: &OperatorIdentity,
+    ) -> Result<Self, FileError> {
+        let (file, path) = (
+            Self::new(config, identity)?,
+            config.secrets_directory.join(IDENTITY_FILE),
+        );
+        let metadata = path
+            .metadata()
+            .map_err(|cause| FileError::new(&path, cause))?;
+        let (owner_id, user_id) = (metadata.uid(), geteuid().as_raw());
+        if owner_id != user_id && !file.path.exists() {
+            let message = format!(
+                "it belongs to user {owner_id}, and user {user_id} has no witness of this operator; run this command as the user of the node"
+            );
+            return Err(FileError::new(&path, message));
+        }
+        Self::open(config, identity)
     }
 
     /// Like `open`, for a process that uses the operator's directories. It applies
@@ -146,12 +173,13 @@ impl WitnessFile {
 
     /// Creates the witness of `identity`, whose keys are new.
     pub fn create(config: &Config, identity: &OperatorIdentity) -> Result<(), FileError> {
-        let file = Self::open(config, identity)?;
-        file.remove_stale_files()?;
-        let result = file.edit_file(&|record| *record = WitnessRecord::for_new_operator());
-        result
-            .map(drop)
-            .map_err(|cause| FileError::new(&file.path, cause))
+        let file = Self {
+            is_new_operator: true,
+            ..Self::new(config, identity)?
+        };
+        (file.edit_file(&|record| *record = WitnessRecord::for_new_operator()))
+            .map_err(|cause| FileError::new(&file.path, cause))?;
+        file.remove_stale_files()
     }
 
     pub fn get_path(&self) -> &Path {
@@ -160,7 +188,7 @@ impl WitnessFile {
 
     /// Removes each other witness to which a restore of the configuration could return: that of an
     /// earlier `witness_file` and, by default, that of another directory. A link beside the default
-    /// path remembers any other one. Also removes those of an earlier operator in this directory.
+    /// path remembers any other one. Operators can share a directory, so those of other keys stay.
     fn remove_stale_files(&self) -> Result<(), FileError> {
         let is_default = self.path == self.default_path;
         let remove_files = || {
@@ -168,7 +196,7 @@ impl WitnessFile {
             for entry in fs::read_dir(create_parent(&self.default_path, true)?)? {
                 let path = entry?.path();
                 let is_stale = split_name(&path).is_some_and(|other| {
-                    other.0 == directory_hash || (is_default && other.1 == key)
+                    other.1 == key && (is_default || other.0 == directory_hash)
                 });
                 if is_stale && path != self.path {
                     self.remove_stale_file(&path)?;
@@ -233,7 +261,9 @@ impl WitnessFile {
         let stored = decode_file(&bytes).filter(|(owner, _)| owner.boot_id == self.owner.boot_id);
         let mut record = match stored {
             Some((owner, record)) if owner.identity_key == self.owner.identity_key => record,
-            Some((owner, _)) if owner.directory_hash != self.owner.directory_hash => {
+            Some((owner, _))
+                if !self.is_new_operator || owner.directory_hash != self.owner.directory_hash =>
+            {
                 return Err(io::Error::other(
                     "it is the witness of another operator; give each its own witness_file",
                 ));
@@ -316,7 +346,7 @@ mod tests {
     }
 
     #[test]
-    fn remove_witness_of_an_earlier_operator_or_of_another_directory() {
+    fn keep_witness_of_a_neighbor_and_remove_the_own_one_of_another_directory() {
         let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let ([first, second], identities) = (
             directories.each_ref().map(build_config),
@@ -326,7 +356,8 @@ mod tests {
             WitnessFile::create(&first, identity).unwrap();
             WitnessFile::new(&first, identity).unwrap()
         });
-        assert!(!files[0].path.exists() && is_confirmed(&files[1]));
+        assert!(files.iter().all(is_confirmed));
+        fs::remove_file(&files[0].path).unwrap();
         let secrets = Arc::new(MemoryFileSystem::new()) as _;
         let copy = WitnessFile::open_for_operator(
             &second,
@@ -337,6 +368,46 @@ mod tests {
         .unwrap();
         assert!(!files[1].path.exists() && !is_confirmed(&copy));
         fs::remove_file(&copy.path).unwrap();
+    }
+
+    #[test]
+    fn create_no_witness_for_an_administrator_who_does_not_own_the_secrets() {
+        let (directory, identity) = (tempfile::tempdir().unwrap(), create_identity());
+        let config = build_config(&directory);
+        let path = config.secrets_directory.join(IDENTITY_FILE);
+        fs::create_dir(&config.secrets_directory).unwrap();
+        if geteuid().is_root() {
+            fs::write(&path, "").unwrap();
+            std::os::unix::fs::chown(&path, Some(1), None).unwrap();
+        } else {
+            symlink("/", &path).unwrap();
+        }
+        let error = WitnessFile::open_for_administrator(&config, &identity).err();
+        assert!(
+            error
+                .unwrap()
+                .to_string()
+                .contains("as the user of the node")
+        );
+        // A node that runs as this user has created its witness.
+        let file = WitnessFile::open(&config, &identity).unwrap();
+        WitnessFile::open_for_administrator(&config, &identity).unwrap();
+        fs::remove_file(file.path).unwrap();
+    }
+
+    #[test]
+    fn refuse_witness_file_of_a_neighbor() {
+        let (directory, identities) = (
+            tempfile::tempdir().unwrap(),
+            [(); 2].map(|()| create_identity()),
+        );
+        let mut config = build_config(&directory);
+        config.witness_file = Some(directory.path().join("witness"));
+        let file = WitnessFile::open(&config, &identities[0]).unwrap();
+        file.edit_file(&|record| record.is_confirmed = true)
+            .unwrap();
+        let error = WitnessFile::open(&config, &identities[1]).err().unwrap();
+        assert!(error.to_string().contains("another operator") && is_confirmed(&file));
     }
 
     #[test]

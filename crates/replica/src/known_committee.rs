@@ -68,6 +68,7 @@ fn read_content(directory: &dyn FileSystem) -> StorageResult<Option<KnownCommitt
 }
 
 pub struct KnownPeers {
+    pub group_key: BlsPublicKey,
     /// `None` in format version 1.
     pub committee: Option<Committee>,
     pub current: Vec<OperatorIdentity>,
@@ -94,6 +95,7 @@ pub fn read_known_peers(
         (
             content.registry_id,
             KnownPeers {
+                group_key: content.group_key,
                 committee: content.epoch.map(|known| known.committee),
                 current,
                 former,

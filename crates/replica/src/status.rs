@@ -50,7 +50,7 @@ pub struct Status {
     pub key_epoch: u32,
     /// Whether the operator votes and signs now, and periods are signed on time.
     pub signing: bool,
-    /// Whether the operator is caught up, and periods are signed on time.
+    /// Whether the operator does not count as faulty, and periods are signed on time.
     pub is_ready: bool,
     /// Why the operator does not vote, sign or answer; empty while it is healthy.
     pub restrictions: ServingState,
@@ -79,7 +79,7 @@ impl Status {
     pub(crate) fn set_serving_state(&mut self, state: ServingState) {
         self.phase = Phase::from(&state);
         self.signing = state.check_signing().is_ok();
-        self.is_ready = state.has_capability(Capability::PassHealthCheck);
+        self.is_ready = state.check_health().is_ok();
         self.restrictions = state;
     }
 }

@@ -145,14 +145,13 @@ impl Cluster {
         .unwrap();
         let (escrow, failing) = (self.escrow.clone(), self.failing_escrows.clone());
         let settings = EscrowSettings {
-            public_key: build_escrow_key(id).public_key,
-            open_directory: Arc::new(move || match failing.lock().unwrap().contains(&id) {
+            open_target: Arc::new(move || match failing.lock().unwrap().contains(&id) {
                 true => Err(StorageError::from_io(
                     "open",
                     "escrow",
                     io::ErrorKind::TimedOut.into(),
                 )),
-                false => Ok(Arc::new(escrow.clone())),
+                false => Ok((Arc::new(escrow.clone()), build_escrow_key(id).public_key)),
             }),
         };
         if self.has_escrow {

@@ -105,3 +105,28 @@ fn only_vote_sign_and_read_the_log_without_old_terms() {
         );
     }
 }
+
+#[test]
+fn fail_health_check_in_each_state_that_counts_as_faulty() {
+    use Restriction::*;
+    let end_ms = PERIOD.get_end_ms();
+    let check_health = |restrictions: &[_]| {
+        (build_conditions(restrictions, end_ms).evaluate_state(Some(PERIOD), end_ms)).check_health()
+    };
+    let newcomer = [NotMember, NoShare];
+    assert_eq!(check_health(&[]).and(check_health(&newcomer)), Ok(()));
+    assert_eq!(check_health(&[NoShare]), Err(NoShare));
+    for fault in [
+        WitnessMissing,
+        WitnessPending,
+        VoteLogUnconfirmed,
+        BehindSignedBlock,
+        Syncing,
+        TermsIncomplete,
+        RestartPending,
+        NoNextShare,
+    ] {
+        assert_eq!(check_health(&[fault]), Err(fault));
+        assert_eq!(check_health(&[NotMember, NoShare, fault]), Err(fault));
+    }
+}

@@ -32,13 +32,17 @@ pub struct ArchiveStatus {
     pub uploaded_bytes: u64,
     /// Why the archive cannot be reached, or else why the last upload or check failed.
     pub error: Option<String>,
+    /// Whether the last check has not read the archived history, or none has ended yet.
+    #[serde(default)]
+    pub is_history_unreadable: bool,
 }
 
 pub(crate) struct Archiver {
     log: LogReader,
     store: Arc<ObjectArchive>,
     status: Mutex<ArchiveStatus>,
-    check_error: Mutex<Option<String>>,
+    /// `None` until the first check has ended.
+    check_result: Mutex<Option<Result<(), String>>>,
 }
 
 impl Archiver {
@@ -48,7 +52,7 @@ impl Archiver {
             log,
             store,
             status: Mutex::default(),
-            check_error: Mutex::default(),
+            check_result: Mutex::default(),
         });
         let running = archiver.clone();
         thread::Builder::new()
@@ -58,9 +62,12 @@ impl Archiver {
     }
 
     pub(crate) fn get_status(&self) -> ArchiveStatus {
-        let status = self.status.lock().clone();
+        let (status, outage) = (self.status.lock().clone(), self.store.get_outage());
+        let check_result = self.check_result.lock().clone();
         ArchiveStatus {
-            error: (self.store.get_outage().or(status.error)).or(self.check_error.lock().clone()),
+            is_history_unreadable: self.store.is_in_use()
+                && (outage.is_some() || check_result != Some(Ok(()))),
+            error: (outage.or(status.error)).or(check_result.and_then(Result::err)),
             ..status
         }
     }
@@ -83,7 +90,8 @@ impl Archiver {
                 next_check = now + CHECK_INTERVAL;
                 let result = (self.log.check_archived_heights(&mut next_height))
                     .inspect_err(|error| tracing::warn!(%error, "cannot check the history"));
-                *self.check_error.lock() = result.err().map(|error| error.to_string());
+                *self.check_result.lock() =
+                    Some(result.map(drop).map_err(|error| error.to_string()));
             }
             if now >= next_upload {
                 next_upload = now + self.upload_segment();

@@ -16,8 +16,11 @@ use std::{
 };
 
 use object_store::{
-    ClientOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, aws::AmazonS3Builder,
-    local::LocalFileSystem, path::Path, prefix::PrefixStore,
+    ClientOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+    aws::{AmazonS3Builder, Checksum},
+    local::LocalFileSystem,
+    path::Path,
+    prefix::PrefixStore,
 };
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -78,6 +81,8 @@ fn open_bucket(bucket: &str) -> Result<Box<dyn ObjectStore>, ArchiveSetupError> 
         .with_access_key_id(read_variable("AWS_ACCESS_KEY_ID")?)
         .with_secret_access_key(read_variable("AWS_SECRET_ACCESS_KEY")?)
         .with_bucket_name(bucket)
+        // A bucket with a default Object Lock retention refuses an upload without a checksum.
+        .with_checksum_algorithm(Checksum::SHA256)
         .with_retry(RetryConfig {
             max_retries: 2,
             ..RetryConfig::default()
@@ -171,6 +176,11 @@ impl ObjectArchive {
         })
     }
 
+    /// Returns whether the archive may hold history.
+    pub fn is_in_use(&self) -> bool {
+        self.is_in_use.load(Ordering::Relaxed)
+    }
+
     /// Returns why reads are being refused.
     pub fn get_outage(&self) -> Option<String> {
         self.outage.lock().clone()
@@ -187,7 +197,7 @@ impl ObjectArchive {
         });
         let result = result.and_then(|has_marker| match has_marker {
             true => Ok(()),
-            false if self.is_in_use.load(Ordering::Relaxed) => Err(format!(
+            false if self.is_in_use() => Err(format!(
                 "it lacks the object {MARKER_KEY}; check archive_url and its mount"
             )),
             false => self.check_location(),
@@ -202,7 +212,7 @@ impl ObjectArchive {
     /// Like `check_marker`, after creating the marker at the first use. Some stores create a bucket
     /// with its first object, but a missing directory may be a file system that is not mounted.
     pub(super) fn prepare_upload(&self) -> StorageResult<()> {
-        if !self.is_in_use.load(Ordering::Relaxed) {
+        if !self.is_in_use() {
             (self
                 .directory
                 .iter()

@@ -152,9 +152,7 @@ pub fn build_proof_routes<S: ProofSource>() -> Router<S> {
 }
 
 async fn check_readiness<S: ProofSource>(State(source): State<S>) -> ApiResult<Response> {
-    source
-        .get_serving_state()
-        .check_capability(Capability::PassHealthCheck)?;
+    source.get_serving_state().check_health()?;
     Ok((NO_STORE, "ready\n").into_response())
 }
 

@@ -1,6 +1,6 @@
 //! The end of an epoch: the final block, its handover, and the next committee's copy of both.
 
-use vidalia_governance::compute_max_final_height;
+use vidalia_governance::{CeremonyState, compute_max_final_height};
 use vidalia_ledger::LedgerReader;
 use vidalia_types::{
     Committee, Epoch, Height, Now, OperatorId, ProtocolVersion, RestartId, limits::PERIOD_MS,
@@ -19,14 +19,15 @@ impl Running {
 
     /// Tells consensus the executed height, and up to which height a block may be final.
     pub(super) fn report_executed_state(&mut self, host: &Host, now: Now) {
-        let max_final_height =
-            (self.find_ready_successor()).map(|_| compute_max_final_height(self.summary.height));
+        let max_final_height = Some(compute_max_final_height(self.summary.height));
         let (Some(consensus), governance) = (&mut self.consensus, &self.governance) else {
             return;
         };
         let view_id = RestartId::from_view(governance.get_committee().epoch, consensus.get_view());
         // After a restart, the block that activates version 4 cancels the ceremony too.
         let is_switch_ready = governance.is_switch_ready()
+            && (governance.get_running_ceremony()).is_some_and(CeremonyState::has_ready_quorum)
+            && !host.ceremony.lacks_next_share(governance)
             && host.guard.may_vote_for_final_block(view_id)
             && (view_id.number == 0 || governance.get_rules().has_version(ProtocolVersion::V4));
         let schedule = governance.get_leader_schedule();
@@ -47,7 +48,10 @@ impl Running {
         });
         if let Some(consensus) = &mut self.consensus {
             consensus.set_switch_deferred(now, is_deferred);
-            if let Some(handover) = host.guard.find_handover() {
+            // All erase their shares after the switch, so a quorum must be able to decrypt the next.
+            if let Some(handover) = host.guard.find_handover()
+                && !host.ceremony.lacks_next_share(&self.governance)
+            {
                 consensus.sign_handover(handover);
             }
         }

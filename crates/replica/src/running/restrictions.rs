@@ -86,6 +86,7 @@ impl Running {
             (Restriction::BlocksUnconfirmed, self.has_unconfirmed_blocks(host)),
             (Restriction::VoteLogUnconfirmed, !consensus.is_vote_log_confirmed()),
             (Restriction::NoShare, !has_share),
+            (Restriction::NoNextShare, host.ceremony.lacks_next_share(&self.governance)),
             (Restriction::SecretsStalled, host.signed_block_file.pending_since_ms.is_some_and(|since_ms| now.monotonic_ms > since_ms + MAX_CHECKPOINT_LAG_MS)),
             (Restriction::HistoryIncomplete, is_changing_members && !self.repair.has_required_history()),
             (Restriction::Recovering, !self.recovery.has_caught_up && !has_started_in_halt),

@@ -36,12 +36,12 @@ use vidalia_node::{
     disk_usage::{DiskUsage, MIN_FREE_BYTES},
     initial_log::is_initial_log_missing,
     load_secrets,
-    preflight::{check_stored_data, open_archive},
+    preflight::{check_descriptor_limit, check_stored_data, open_archive},
     resource_usage::ResourceUsage,
     witness_file::WitnessFile,
 };
 use vidalia_replica::{
-    Capability, KnownPeers, SignedBlockFile, WitnessStore, read_known_peers, read_restart_record,
+    KnownPeers, SignedBlockFile, WitnessStore, read_known_peers, read_restart_record,
 };
 use vidalia_storage::{DiskFileSystem, FileSystem};
 use vidalia_system::files::read_json;
@@ -51,9 +51,10 @@ use vidalia_types::{
 
 use super::{
     capacity::CpuCosts,
-    escrow::{ESCROW_KEY_FILE, list_escrow_warnings},
+    escrow::list_escrow_warnings,
+    faults::{Fault, describe_wrong_group_key, list_faults},
     node::ConfigArguments,
-    status::{build_local_url, check_operator, describe_duplicate, join_items},
+    status::{build_local_url, check_operator, join_items},
 };
 
 /// The growth of the log and its index in one day at 30,000 requests per second.
@@ -118,11 +119,9 @@ pub async fn run_checks(arguments: ConfigArguments, output: Output) -> CommandRe
     };
     let data_disk = check_directory(&config.data_directory, "data");
     let bulk_disk = check_directory(config.get_bulk_directory(), "bulk");
-    let repair_error =
-        diagnostics.and_then(|running| running.status.ceremony.key_files.repair_error.clone());
     let secrets = run_with_timeout(DISK_TIMEOUT, {
         let (config, genesis) = (config.clone(), genesis.clone());
-        move || check_secrets(&config, &genesis, repair_error)
+        move || check_secrets(&config, &genesis)
     });
     let is_timeout = |result: &Result<Finding>| {
         (result.as_ref()).is_err_and(|error| error.is::<RecvTimeoutError>())
@@ -148,7 +147,7 @@ pub async fn run_checks(arguments: ConfigArguments, output: Output) -> CommandRe
     let results = [
         ("genesis", check_genesis(&genesis)),
         ("secrets", secrets),
-        ("escrow", check_escrow(&arguments, &config, diagnostics)),
+        ("escrow", check_escrow(&config)),
         ("witness", check_witness(&config, &genesis, has_timeout)),
         ("data disk", data_disk),
         ("bulk disk", bulk_disk),
@@ -157,21 +156,21 @@ pub async fn run_checks(arguments: ConfigArguments, output: Output) -> CommandRe
         ("ports", check_ports(&config, is_running)),
         ("api", api),
         ("peers", peer_finding),
-        ("clock", check_clock(&peers, &probe, diagnostics).await),
+        ("clock", check_clock(&peers, &probe).await),
         ("signing", check_signing(diagnostics)),
         ("limits", check_resources(diagnostics)),
         ("tcp", check_congestion_control()),
         ("cpu", check_cpu(&config, &genesis, diagnostics)),
     ];
-    report_checks(results, output)
+    let faults = diagnostics.map(|running| list_faults(running, Some(&config)));
+    report_checks(results, faults.unwrap_or_default(), output)
 }
 
 fn check_resources(diagnostics: Option<&Diagnostics>) -> Result<Finding> {
     let Some(Diagnostics { resources, .. }) = diagnostics else {
-        return warn_if(
-            false,
-            "not checked, because the operator is stopped".to_owned(),
-        );
+        check_descriptor_limit()?;
+        let description = "this shell allows enough open files; the rest needs a running operator";
+        return warn_if(false, description.to_owned());
     };
     let texts = Vec::from_iter(
         resources
@@ -184,22 +183,9 @@ fn check_resources(diagnostics: Option<&Diagnostics>) -> Result<Finding> {
     )
 }
 
-fn check_escrow(
-    arguments: &ConfigArguments,
-    config: &Config,
-    diagnostics: Option<&Diagnostics>,
-) -> Result<Finding> {
-    let key_files = diagnostics.map(|running| &running.status.ceremony.key_files);
-    if let Some(error) = key_files.and_then(|files| files.escrow_error.as_ref()) {
-        anyhow::bail!("{error}");
-    }
-    let (config, key_file) = (
-        config.clone(),
-        arguments.config.with_file_name(ESCROW_KEY_FILE),
-    );
-    let warnings = run_with_timeout(DISK_TIMEOUT, move || {
-        list_escrow_warnings(&config, &key_file)
-    })?;
+fn check_escrow(config: &Config) -> Result<Finding> {
+    let config = config.clone();
+    let warnings = run_with_timeout(DISK_TIMEOUT, move || list_escrow_warnings(&config))?;
     match warnings.is_empty() {
         true => warn_if(false, "on another volume than the secrets".to_owned()),
         false => warn_if(true, warnings.join("; ")),
@@ -257,8 +243,10 @@ fn run_with_timeout<T: Send + 'static>(
         .with_context(|| format!("the disk has not answered within {timeout:?}"))?
 }
 
+/// Each of `faults` replaces the result of the check with its name, or follows the others.
 fn report_checks<const COUNT: usize>(
     results: [(&'static str, Result<Finding>); COUNT],
+    faults: Vec<Fault>,
     output: Output,
 ) -> CommandResult {
     let checks = results.map(|(name, result)| {
@@ -270,7 +258,19 @@ fn report_checks<const COUNT: usize>(
             description,
         }
     });
-    let lines = checks.each_ref().map(|check| {
+    let mut checks = Vec::from(checks);
+    for (name, description) in faults {
+        let failure = Check {
+            name,
+            level: Level::Failure,
+            description,
+        };
+        match checks.iter_mut().find(|check| check.name == name) {
+            Some(check) => *check = failure,
+            None => checks.push(failure),
+        }
+    }
+    let lines = checks.iter().map(|check| {
         format!(
             "{:<9}{:<11}{}",
             format!("{:?}", check.level),
@@ -278,7 +278,7 @@ fn report_checks<const COUNT: usize>(
             check.description
         )
     });
-    output.print_result(&json!({"checks": checks[..]}), lines.join("\n"));
+    output.print_result(&json!({"checks": checks}), Vec::from_iter(lines).join("\n"));
     let has_failure = checks.iter().any(|check| check.level == Level::Failure);
     Ok(if has_failure {
         ExitStatus::Rejected
@@ -379,6 +379,11 @@ fn check_data(config: &Config, genesis: &Genesis, is_running: bool) -> Result<Fi
     let secrets = open_existing_directory(&config.secrets_directory)?;
     let (context, _substitute) = open_context(config, genesis)?;
     let log = check_stored_data(config, &context, &*secrets)?;
+    if let Some((_, known)) = read_known_peers(&*secrets)?
+        && let Some(alert) = describe_wrong_group_key(config, known.group_key)
+    {
+        return Ok((Level::Failure, alert));
+    }
     if is_initial_log_missing(config, &*context.data, &*secrets)? {
         let description = "the vote log that `init` wrote is not in data_directory; the operator \
                            abstains until a quorum of others runs, so a founder must move it there";
@@ -396,7 +401,7 @@ fn check_data(config: &Config, genesis: &Genesis, is_running: bool) -> Result<Fi
     )
 }
 
-/// An archive that fails is only a warning, because the operator signs without it.
+/// An archive that fails is only a warning while it holds no history.
 fn check_archive(
     config: &Config,
     genesis: &Genesis,
@@ -405,8 +410,10 @@ fn check_archive(
     // Only the running operator may have the credentials.
     let error = match diagnostics {
         Some(running) => running.archive.as_ref().map(|status| status.error.clone()),
-        None => open_archive(config, &open_context(config, genesis)?.0)?
-            .map(|store| store.check_marker().err().map(|error| error.to_string())),
+        None => match open_archive(config, &open_context(config, genesis)?.0)? {
+            Some(store) if store.is_in_use() => Some(store.check_marker().map(|()| None)?),
+            store => store.map(|store| store.check_marker().err().map(|error| error.to_string())),
+        },
     };
     match error {
         None => warn_if(false, "none is configured".to_owned()),
@@ -513,14 +520,7 @@ fn check_genesis(genesis: &Genesis) -> Result<Finding> {
     )
 }
 
-fn check_secrets(
-    config: &Config,
-    genesis: &Genesis,
-    repair_error: Option<String>,
-) -> Result<Finding> {
-    if let Some(error) = repair_error {
-        anyhow::bail!("not stored, so do not stop the operator: {error}");
-    }
+fn check_secrets(config: &Config, genesis: &Genesis) -> Result<Finding> {
     let directory = &config.secrets_directory;
     let entries =
         fs::read_dir(directory).with_context(|| format!("cannot read {}", directory.display()))?;
@@ -640,14 +640,11 @@ fn check_ports(config: &Config, is_running: bool) -> Result<Finding> {
     warn_if(is_exposed, format!("{state}{remark}"))
 }
 
-/// Fails if the operator runs and does not pass its health check.
 fn check_signing(diagnostics: Option<&Diagnostics>) -> Result<Finding> {
     let Some(diagnostics) = diagnostics else {
         return Ok((Level::Ok, "the operator is not running".to_owned()));
     };
-    let state = &diagnostics.status.restrictions;
-    state.check_capability(Capability::PassHealthCheck)?;
-    Ok(match state.check_signing() {
+    Ok(match diagnostics.status.restrictions.check_signing() {
         Ok(()) => (Level::Ok, "periods are signed on time".to_owned()),
         Err(restriction) => (Level::Warning, restriction.to_string()),
     })
@@ -657,9 +654,6 @@ async fn check_peers(
     peers: &[OperatorIdentity],
     diagnostics: Option<&Diagnostics>,
 ) -> Result<Finding> {
-    if let Some(alert) = diagnostics.and_then(describe_duplicate) {
-        return Ok((Level::Failure, alert));
-    }
     let find_problem = async |peer: &OperatorIdentity| {
         let problem = match diagnostics.and_then(|diagnostics| diagnostics.peers.get(&peer.id)) {
             Some(status) if status.is_connected => return None,
@@ -687,19 +681,10 @@ async fn check_peers(
 }
 
 /// Compares the clock with the median of the peers' clocks.
-async fn check_clock(
-    peers: &[OperatorIdentity],
-    probe: &Probe,
-    diagnostics: Option<&Diagnostics>,
-) -> Result<Finding> {
+async fn check_clock(peers: &[OperatorIdentity], probe: &Probe) -> Result<Finding> {
     #[derive(Deserialize)]
     struct PeerClock {
         unix_ms: i64,
-    }
-    if let Some(alert) =
-        diagnostics.and_then(|running| super::status::describe_clock_step(&running.status))
-    {
-        return Ok((Level::Failure, alert));
     }
     let measure_offset = async |peer: &OperatorIdentity| {
         // The first request opens the connection, so that the second takes one round trip.

@@ -1,35 +1,29 @@
 //! `escrow`: the offline key that decrypts an operator's escrowed secrets, and their recovery.
 
 use std::{
-    io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
-use rand::RngExt;
-use serde::{Deserialize, Serialize};
 use serde_json::json;
-use vidalia_ceremony::{EscrowKey, read_escrow_files, restore_from_escrow};
+use tempfile::TempDir;
+use vidalia_ceremony::{EscrowKey, OperatorSecrets, read_escrow_files, restore_from_escrow};
 use vidalia_cli::{
     failure::{CommandResult, ExitStatus, UsageError},
     output::Output,
 };
-use vidalia_node::{config::Config, core_dumps::disable_core_dumps, directories::Directories};
-use vidalia_storage::DiskFileSystem;
-use vidalia_system::{
-    files::{FileError, read_text, write_file},
-    output_file::PRIVATE_MODE,
+use vidalia_node::{
+    config::Config,
+    core_dumps::disable_core_dumps,
+    directories::Directories,
+    escrow_directory::EscrowDirectory,
+    escrow_key::{ESCROW_KEY_FILE, EscrowKeyFile, build_secured_key_path, load_escrow_key},
 };
-use vidalia_types::{EscrowPublicKey, FileVersion};
-use zeroize::Zeroizing;
+use vidalia_storage::{DiskFileSystem, FileSystem};
+use vidalia_system::files::FileError;
 
 use super::node::ConfigArguments;
-
-/// The file beside the configuration in which `init` stores the key that it generates.
-pub const ESCROW_KEY_FILE: &str = "escrow.key";
-/// Exceeds the length of a written file, so that no reallocation leaves a copy of the seed.
-const KEY_FILE_CAPACITY: usize = 256;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum EscrowCommand {
@@ -56,49 +50,6 @@ pub enum EscrowCommand {
         #[arg(long, value_name = "FILE")]
         escrow_key: PathBuf,
     },
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct EscrowKeyFile {
-    format_version: FileVersion,
-    pub public_key: EscrowPublicKey,
-    /// The input of HPKE's `DeriveKeyPair`, in hex.
-    escrow_seed: Zeroizing<String>,
-}
-
-impl EscrowKeyFile {
-    pub fn generate_key() -> Self {
-        let seed: Zeroizing<[u8; 32]> = Zeroizing::new(rand::rng().random());
-        Self {
-            format_version: FileVersion,
-            public_key: EscrowKey::from_seed(&seed).public_key,
-            escrow_seed: const_hex::encode(seed.as_slice()).into(),
-        }
-    }
-
-    /// Creates the file at `path`, which must not exist, with mode 0600.
-    pub fn save_file(&self, path: &Path) -> Result<(), FileError> {
-        let mut bytes = Zeroizing::new(Vec::with_capacity(KEY_FILE_CAPACITY));
-        serde_json::to_writer(&mut *bytes, self).map_err(|cause| FileError::new(path, cause))?;
-        bytes.push(b'\n');
-        let refuse_replacement =
-            |_: &Path| Err(io::Error::other("the file exists, and may be a key"));
-        write_file(path, &bytes, PRIVATE_MODE, &refuse_replacement)
-    }
-}
-
-/// An error never quotes the content of the file.
-fn load_escrow_key(path: &Path) -> Result<EscrowKey, FileError> {
-    let text = Zeroizing::new(read_text(path)?);
-    let parse_key = || {
-        let (stored, mut seed): (EscrowKeyFile, _) =
-            (serde_json::from_str(&text).ok()?, Zeroizing::new([0; 32]));
-        const_hex::decode_to_slice(&*stored.escrow_seed, &mut *seed).ok()?;
-        Some(EscrowKey::from_seed(&seed)).filter(|key| key.public_key == stored.public_key)
-    };
-    let expected = "expected a JSON object with format_version 1, public_key and its escrow_seed";
-    parse_key().ok_or_else(|| FileError::new(path, expected))
 }
 
 fn open_escrow_directory(path: &Path) -> Result<DiskFileSystem> {
@@ -133,7 +84,7 @@ pub fn run_escrow(command: EscrowCommand, output: Output) -> CommandResult {
                 restore_from_escrow(&*directories.secrets, &escrow, config.operator, &key)
                     .map_err(|error| FileError::new(path, error))?;
             let text = format!(
-                "restored the secrets of operator {}; start it, set a new escrow_public_key, and propose a refresh",
+                "restored the secrets of operator {}; set a new escrow_public_key and start it; once `status` exits with 0, destroy the old key and propose a refresh",
                 config.operator
             );
             let json = json!({"operator": config.operator, "file_count": file_count});
@@ -162,28 +113,63 @@ fn list_escrow_files(directory: &Path, key: &EscrowKey, output: Output) -> Comma
     })
 }
 
-/// Returns why the escrow of `config` may not outlast its secrets, or may expose them. `key_file` is
-/// where `init` stores a generated key.
-pub fn list_escrow_warnings(config: &Config, key_file: &Path) -> Result<Vec<String>> {
-    let Some(directory) = &config.escrow_directory else {
+/// Returns a warning for each copy of the escrow's key that is not offline.
+pub fn list_key_file_warnings(config: &Config) -> Vec<String> {
+    let secured = (config.escrow_public_key).map(|key| build_secured_key_path(config, key));
+    (secured.into_iter())
+        .chain([config.directory.join(ESCROW_KEY_FILE)])
+        .filter(|path| path.exists())
+        .map(|path| {
+            format!(
+                "move {} off this machine, or the escrow is lost with it",
+                path.display()
+            )
+        })
+        .collect()
+}
+
+/// Fails if the operator of `config` cannot use its escrow, or if the key beside the configuration
+/// does not decrypt it. Returns why the escrow may not outlast the secrets, or may expose them.
+pub fn list_escrow_warnings(config: &Config) -> Result<Vec<String>> {
+    let Some((directory, public_key)) = config
+        .escrow_directory
+        .as_ref()
+        .zip(config.escrow_public_key)
+    else {
         return Ok(vec![
             "no escrow_directory: the group key is lost if over a third of the operators lose their secrets".to_owned(),
         ]);
     };
+    let key_file = config.directory.join(ESCROW_KEY_FILE);
+    ensure!(
+        !key_file.exists() || load_escrow_key(&key_file)?.public_key == public_key,
+        "{} is not the key of escrow_public_key {public_key}; move it away, and set a new key unless you hold that one",
+        key_file.display()
+    );
+    if config.secrets_directory.is_dir() {
+        // The node creates a missing directory, which an empty one therefore stands for.
+        let substitute = (!directory.is_dir()).then(tempfile::tempdir).transpose()?;
+        let secrets: &dyn FileSystem = &DiskFileSystem::open(&config.secrets_directory)?;
+        let escrow = EscrowDirectory {
+            directory: &DiskFileSystem::open(
+                substitute.as_ref().map_or(&**directory, TempDir::path),
+            )?,
+            secrets,
+            identity: &OperatorSecrets::load(secrets)?.identity,
+        };
+        (escrow.check_target(public_key)).with_context(|| directory.display().to_string())?;
+    }
     let get_device = |path: &Path| {
         let metadata = path.ancestors().find_map(|path| path.metadata().ok());
         (metadata.map(|metadata| metadata.dev()))
             .with_context(|| format!("cannot read {}", path.display()))
     };
-    let is_same_device = get_device(directory)? == get_device(&config.secrets_directory)?;
-    let warnings = [
-        is_same_device.then(|| {
-            format!(
-                "{} is on the volume of secrets_directory; mount storage of another machine there",
-                directory.display()
-            )
-        }),
-        (key_file.exists()).then(|| format!("move {} off this machine", key_file.display())),
-    ];
-    Ok(warnings.into_iter().flatten().collect())
+    let mut warnings = list_key_file_warnings(config);
+    if get_device(directory)? == get_device(&config.secrets_directory)? {
+        warnings.push(format!(
+            "{} is on the volume of secrets_directory; mount storage of another machine there",
+            directory.display()
+        ));
+    }
+    Ok(warnings)
 }

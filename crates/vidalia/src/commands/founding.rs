@@ -1,28 +1,34 @@
 //! `init`, `genesis` and `genesis-state`.
 
-use std::{net::SocketAddr, path::PathBuf, sync::Arc};
+use std::{fs, net::SocketAddr, path::PathBuf, sync::Arc};
 
 use serde_json::json;
 use vidalia_cli::{
     failure::{CommandResult, ExitStatus},
-    founding::{CONFIG_FILE, IDENTITY_FILE, OperatorContact, build_genesis, initialize_operator},
+    founding::{
+        CONFIG_FILE, IDENTITY_FILE, OperatorContact, build_genesis, check_new_directory,
+        initialize_operator,
+    },
     output::{Output, Progress},
 };
 use vidalia_devnet::generate_genesis_state;
 use vidalia_governance::{IdentityDocument, compute_fingerprint};
 use vidalia_ledger::LedgerContext;
 use vidalia_node::{
-    NodeError, config::Config, core_dumps::disable_core_dumps, directories::Directories,
+    NodeError,
+    config::Config,
+    core_dumps::disable_core_dumps,
+    directories::Directories,
+    escrow_key::{ESCROW_KEY_FILE, EscrowKeyFile},
     preflight::check_stored_data,
 };
-use vidalia_system::files::{read_json, write_checked_json};
+use vidalia_system::files::{FileError, read_json, write_checked_json};
 use vidalia_types::{
     EscrowPublicKey, Genesis, OperatorId, ParameterOverride, Parameters, TestState,
 };
 
 use super::{
     documents::files::parse_replaced_file,
-    escrow::{ESCROW_KEY_FILE, EscrowKeyFile},
     governance::{
         addresses::{check_public_addresses, check_unique_url, derive_listen_address},
         identities::read_signed_identities,
@@ -141,15 +147,22 @@ pub fn create_operator(arguments: InitArguments, output: Output) -> CommandResul
     config.escrow_public_key = arguments
         .escrow_public_key
         .or(Some(generated_key.public_key));
-    let identity = initialize_operator(&directory, &config, contact)?;
     let mut escrow_step = String::new();
     if arguments.escrow_public_key.is_none() {
+        // The configuration is written last, so it never names a key that was not saved.
+        check_new_directory(&directory)?;
+        fs::create_dir_all(&directory).map_err(|cause| FileError::new(&directory, cause))?;
         generated_key.save_file(&key_file)?;
         escrow_step = format!(
-            "move {}, which decrypts the escrowed secrets, to offline storage\n",
+            "move {}, which decrypts the escrowed secrets, to offline storage before the first start\n",
             key_file.display()
         );
     }
+    let identity = initialize_operator(&directory, &config, contact).inspect_err(|_| {
+        if arguments.escrow_public_key.is_none() && !directory.join(CONFIG_FILE).exists() {
+            _ = fs::remove_file(&key_file);
+        }
+    })?;
     let text = format!(
         "created operator {} with fingerprint {}\n{escrow_step}send {} to the other operators, put the genesis file at {}, and run\n  vidalia node --config {}",
         identity.id,

@@ -11,6 +11,7 @@ mod devnet;
 mod doctor;
 mod documents;
 mod escrow;
+mod faults;
 mod files;
 mod founding;
 mod gateway;

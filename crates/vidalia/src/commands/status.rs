@@ -19,9 +19,9 @@ use vidalia_node::{
 };
 use vidalia_replica::{ProtocolStatus, Status};
 use vidalia_system::files::read_json;
-use vidalia_types::{Genesis, ProtocolVersion, get_fault_limit};
+use vidalia_types::{Genesis, ProtocolVersion};
 
-use super::governance::text::format_waits;
+use super::{escrow::list_key_file_warnings, faults::list_faults, governance::text::format_waits};
 
 #[derive(Debug, clap::Args)]
 pub struct StatusArguments {
@@ -77,29 +77,29 @@ pub async fn show_status(arguments: StatusArguments, output: Output) -> CommandR
         check_operator(config, &read_json(&config.genesis_file)?, &diagnostics)?;
     }
     let mut rows = describe_progress(&diagnostics);
-    let clock_step = describe_clock_step(&diagnostics.status);
-    rows.extend(clock_step.clone().map(|text| ("clock", text)));
-    let duplicate = describe_duplicate(&diagnostics);
-    rows.extend(duplicate.clone().map(|text| ("identity", text)));
     rows.extend(describe_peers(&diagnostics));
     rows.extend(describe_recovery(&diagnostics.status));
     rows.extend(list_resource_warnings(&diagnostics).map(|text| ("warning", text)));
+    let key_files = config.iter().flat_map(list_key_file_warnings);
+    rows.extend(key_files.map(|text| ("warning", text)));
+    let faults = list_faults(&diagnostics, config.as_ref());
+    rows.extend((faults.iter()).map(|(subject, text)| ("FAULT", format!("{subject}: {text}"))));
     let lines: Vec<_> = rows
         .iter()
         .map(|(label, text)| format!("{label:<15}{text}"))
         .collect();
-    output.print_result(&diagnostics, lines.join("\n"));
+    let mut json = serde_json::to_value(&diagnostics)?;
+    json["faults"] = faults.iter().cloned().collect();
+    output.print_result(&json, lines.join("\n"));
+    // A newcomer, a removed operator and one that backfills have no fault, but are not finished.
     let status = &diagnostics.status;
-    let is_healthy = status.signing
-        && status.is_history_complete
-        && status.ceremony.key_files.repair_error.is_none()
-        && status.ceremony.key_files.escrow_error.is_none()
-        && clock_step.or(duplicate).is_none();
-    Ok(if is_healthy {
-        ExitStatus::Success
-    } else {
-        ExitStatus::Rejected
-    })
+    Ok(
+        if faults.is_empty() && status.signing && status.is_history_complete {
+            ExitStatus::Success
+        } else {
+            ExitStatus::Rejected
+        },
+    )
 }
 
 /// A label and its text.
@@ -113,29 +113,6 @@ pub fn join_items(items: impl IntoIterator<Item = impl Display>) -> String {
     } else {
         texts.join(", ")
     }
-}
-
-/// Returns the alert of an operator that ignores a step of its system clock.
-pub fn describe_clock_step(status: &Status) -> Option<String> {
-    Some(format!(
-        "the system clock has stepped by {:+.1} s, and the operator ignores it; correct the clock, \
-         or send SIGUSR2 to the operator if the new time is right",
-        status.clock_step_ms? as f64 / 1e3
-    ))
-}
-
-/// Returns the alert of an operator whose identity another process uses too, according to more
-/// peers than can be faulty.
-pub fn describe_duplicate(diagnostics: &Diagnostics) -> Option<String> {
-    let peers = &diagnostics.peers;
-    let reporters = Vec::from_iter(peers.keys().filter(|id| peers[id].reports_duplicate));
-    (reporters.len() > get_fault_limit(peers.len() + 1)).then(|| {
-        format!(
-            "a second process runs as operator {}, say operators {}; stop one of the two",
-            diagnostics.status.operator,
-            join_items(reporters)
-        )
-    })
 }
 
 fn list_resource_warnings(diagnostics: &Diagnostics) -> impl Iterator<Item = String> {
@@ -276,7 +253,7 @@ fn describe_peers(diagnostics: &Diagnostics) -> Vec<Row> {
     ]
 }
 
-/// Describes faults of the secrets, and any pending state sync, backfill and key ceremony.
+/// Describes repairs of the secrets, and any pending state sync, backfill and key ceremony.
 fn describe_recovery(status: &Status) -> impl Iterator<Item = Row> {
     let ceremony = status.ceremony.running.as_ref().map(|ceremony| {
         format!(
@@ -303,8 +280,6 @@ fn describe_recovery(status: &Status) -> impl Iterator<Item = Row> {
     let backfill = (!status.is_history_complete)
         .then(|| "incomplete; the backfill has not finished, or waits for a member that may hold the rest".to_owned());
     let key_files = &status.ceremony.key_files;
-    let repair_error = (key_files.repair_error.as_ref())
-        .map(|error| format!("NOT STORED, so do not stop this process: {error}"));
     let repairs = (key_files.repaired_copy_count > 0)
         .then(|| format!("{} damaged copies rewritten", key_files.repaired_copy_count));
     let foreign_files = (!key_files.foreign_files.is_empty()).then(|| {
@@ -318,10 +293,8 @@ fn describe_recovery(status: &Status) -> impl Iterator<Item = Row> {
         status.ceremony.recovery_due_ms,
     );
     [
-        ("secrets", repair_error),
         ("secrets", repairs),
         ("secrets", foreign_files),
-        ("escrow", key_files.escrow_error.clone()),
         ("state sync", sync),
         ("history", backfill),
         ("key ceremony", ceremony),

@@ -1,7 +1,8 @@
 //! `status` must not report the health of an operator that releases no share.
 
-use std::fs;
+use std::{fs, io::Write, process::Command};
 
+use rustix::process::{Pid, Signal, kill_process};
 use vidalia_types::OperatorId;
 
 use crate::harness::{Process, TestCluster, wait_for_success, wait_until};
@@ -49,4 +50,54 @@ async fn fail_status_while_a_write_of_the_signed_block_hangs() {
     let is_healthy =
         async || (workspace.run_command(STATUS_ARGUMENTS).status.success()).then_some(());
     wait_until("status exits with 0", is_healthy).await;
+}
+
+#[tokio::test]
+async fn fail_status_and_doctor_for_a_wrong_group_key() {
+    let mut cluster = TestCluster::start().await;
+    cluster.edit_config(TARGET, |config| {
+        config.group_public_key = Some(Default::default())
+    });
+    let report = cluster.workspace.check_command(STATUS_ARGUMENTS, 1);
+    assert!(report["faults"]["group key"].is_string(), "{report}");
+    (cluster.workspace).check_doctor(TARGET, "group key", "failure", "group_public_key is 00");
+    cluster.processes.kill_operators(&[TARGET]).unwrap();
+    (cluster.workspace).check_doctor(TARGET, "data", "failure", "group_public_key is 00");
+}
+
+#[tokio::test]
+async fn refuse_start_and_fail_doctor_below_the_descriptor_limit() {
+    let mut cluster = TestCluster::start().await;
+    cluster.processes.kill_operators(&[TARGET]).unwrap();
+    for (name, expected_status) in [("doctor", 1), ("node", 2)] {
+        let output = Command::new("sh")
+            .args(["-c", "ulimit -n 4095 && exec \"$@\"", "sh"])
+            .args([env!("CARGO_BIN_EXE_vidalia"), name, "--json"])
+            .args(["--config", "net/operator-3/config.toml"])
+            .current_dir(cluster.workspace.get_path(""))
+            .output()
+            .unwrap();
+        let text = String::from_utf8(output.stdout).unwrap();
+        assert!(text.contains("4096 open files, got 4095"), "{text}");
+        assert_eq!(output.status.code(), Some(expected_status));
+    }
+}
+
+#[tokio::test]
+async fn survive_clock_signal_early_in_the_start() {
+    let mut cluster = TestCluster::start().await;
+    cluster.processes.kill_operators(&[TARGET]).unwrap();
+    let path = cluster.workspace.get_path("genesis.fifo");
+    rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+    let mut genesis = Vec::new();
+    cluster.edit_config(TARGET, |config| {
+        genesis = fs::read(std::mem::replace(&mut config.genesis_file, path.clone())).unwrap()
+    });
+    let node = (cluster.workspace).spawn_command("node --config net/operator-3/config.toml");
+    // This returns once the node has opened the file, and the node then waits for its content.
+    let mut writer = fs::File::options().write(true).open(&path).unwrap();
+    kill_process(Pid::from_child(&node.0), Signal::USR2).unwrap();
+    writer.write_all(&genesis).unwrap();
+    drop(writer);
+    wait_for_success(&cluster.get_url(TARGET, "/readyz")).await;
 }

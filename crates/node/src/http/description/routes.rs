@@ -448,7 +448,7 @@ fn add_registry_routes(document: &mut Document) {
         .add_route(
             "GET /readyz",
             "getReadiness",
-            "Whether the operator is caught up and periods are signed on time",
+            "Whether the operator has no fault and periods are signed on time",
         )
         .with_text_response("The operator is ready");
 }

@@ -116,9 +116,9 @@ async fn check_outage(cluster: &TestCluster, expected_finding: &str) {
         .workspace
         .check_write(3, "transfer --receipt 3 --to 4", 0);
     cluster.workspace.check_receipt(3, "--holder 4");
-    cluster
-        .workspace
-        .check_command("status --config net/operator-0/config.toml", 0);
+    let report = (cluster.workspace).check_command("status --config net/operator-0/config.toml", 1);
+    assert!(report["status"]["signing"] == true && report["faults"]["archive"].is_string());
+    (cluster.workspace).check_doctor(TARGET, "archive", "failure", "history cannot be read");
 }
 
 pub fn list_objects(archive: &Path) -> Vec<PathBuf> {

@@ -143,3 +143,29 @@ async fn send_session_token_and_report_missing_bucket() {
     let _operator = Process(node.spawn().unwrap());
     wait_for_finding(&cluster, "NoSuchBucket").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn send_checksum_that_a_bucket_with_object_lock_requires() {
+    let (cluster, _) = start_cluster(1).await;
+    cluster.edit_config(TARGET, |config| {
+        config.archive_url = Some(ARCHIVE_URL.to_owned())
+    });
+    let (workspace, (sender, mut receiver)) =
+        (&cluster.workspace, tokio::sync::mpsc::unbounded_channel());
+    let record_upload = async move |headers: HeaderMap| {
+        _ = sender.send(headers);
+        StatusCode::BAD_REQUEST
+    };
+    let router = Router::new().fallback_service(axum::routing::put(record_upload));
+    let address = ("127.0.0.1", workspace.ports.base_port + S3_PORT_OFFSET);
+    let listener = tokio::net::TcpListener::bind(address).await.unwrap();
+    tokio::spawn(axum::serve(listener, router).into_future());
+    let _operator = Process(
+        build_node_command(workspace, SECRET_ACCESS_KEY)
+            .spawn()
+            .unwrap(),
+    );
+    let upload = tokio::time::timeout(crate::harness::TIMEOUT, receiver.recv()).await;
+    let headers = upload.unwrap().unwrap();
+    assert!(headers.contains_key("x-amz-checksum-sha256"), "{headers:?}");
+}

@@ -2,17 +2,104 @@
 
 use std::fs;
 
+use serde_json::Value;
+use vidalia_node::{config::Config, escrow_key::build_secured_key_path};
+
 use super::{issue_and_prove, operators::Consortium};
+use crate::harness::{Workspace, list_file_names, wait_until};
+
+/// Moves the key that the first start of operator `id` has secured to the file `ID.key`.
+fn move_key_offline(consortium: &Consortium, id: u16) {
+    let config = Config::load_file(&consortium.get_path(&format!("{id}/config.toml"))).unwrap();
+    let path = build_secured_key_path(&config, config.escrow_public_key.unwrap());
+    fs::rename(path, consortium.get_path(&format!("{id}.key"))).unwrap();
+}
+
+/// Waits until `status` of operator 0 exits with 0, or else names `expected_fault` of its escrow.
+async fn wait_for_escrow(consortium: &Consortium, expected_fault: Option<&str>) {
+    let has_expected_state = async || {
+        let output = (consortium.workspace).run_command("status --config 0/config.toml --json");
+        let report: Value = serde_json::from_slice(&output.stdout).ok()?;
+        let fault = report["faults"]["escrow"].as_str().unwrap_or_default();
+        let expected_status = i32::from(expected_fault.is_some());
+        (output.status.code() == Some(expected_status)
+            && fault.contains(expected_fault.unwrap_or_default()))
+        .then_some(())
+    };
+    wait_until(
+        &format!("the fault is {expected_fault:?}"),
+        has_expected_state,
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn keep_no_key_outside_the_secrets_and_encrypt_only_to_the_newest_key() {
+    let mut consortium = Consortium::found_registry().await;
+    assert_eq!(
+        list_file_names(&consortium.get_path("0"), "escrow."),
+        [""; 0]
+    );
+    move_key_offline(&consortium, 0);
+    let old_config = fs::read(consortium.get_path("0/config.toml")).unwrap();
+    let new_key =
+        consortium.run_command("escrow keygen --output new.key")["escrow_public_key"].take();
+    consortium.edit_config(0, |config| {
+        config.escrow_public_key = serde_json::from_value(new_key).unwrap()
+    });
+    wait_for_escrow(&consortium, None).await;
+    let check_arguments = "escrow check --directory 0/escrow --escrow-key new.key";
+    consortium.run_command(check_arguments);
+
+    consortium.kill_node(0);
+    fs::write(consortium.get_path("0/config.toml"), old_config).unwrap();
+    consortium.start_node(0);
+    wait_for_escrow(&consortium, Some("was replaced by")).await;
+    consortium.run_command(check_arguments);
+}
+
+#[tokio::test]
+async fn sign_and_fail_status_until_the_escrow_is_mounted() {
+    let mut consortium = Consortium::found_registry().await;
+    consortium.kill_node(0);
+    let [mount_point, volume] = ["0/escrow", "volume"].map(|name| consortium.get_path(name));
+    fs::rename(&mount_point, &volume).unwrap();
+    let report = consortium
+        .workspace
+        .check_command("doctor --config 0/config.toml", 1);
+    assert!(report.to_string().contains("mount it"), "{report}");
+    consortium.start_node(0);
+    consortium.wait_until_signing(&[0], 0).await;
+    wait_for_escrow(&consortium, Some("mount it")).await;
+    // A rename replaces only an empty directory.
+    fs::rename(&volume, &mount_point).unwrap();
+    wait_for_escrow(&consortium, None).await;
+}
+
+#[test]
+fn create_no_operator_beside_an_existing_key_and_no_key_without_an_operator() {
+    let workspace = Workspace::create();
+    let build_arguments = |name: &str| {
+        format!(
+            "init --directory 0 --id 0 --name {name} --peer-address 127.0.0.1:1 --api-url http://127.0.0.1:2"
+        )
+    };
+    workspace.check_command(&build_arguments(&"a".repeat(256)), 2);
+    workspace.check_command("escrow keygen --output 0/escrow.key", 0);
+    workspace.check_failure(&build_arguments("a"), 2, "may be a key");
+    for name in ["0/config.toml", "0/secrets/identity.secret"] {
+        assert!(!workspace.get_path(name).exists(), "{name}");
+    }
+}
 
 #[tokio::test]
 async fn keep_group_key_after_half_of_the_operators_lose_their_secrets_disks() {
     let mut consortium = Consortium::found_registry().await;
     issue_and_prove(&consortium, 0, 0).await;
-    let restore = |id, key_id| {
-        format!("escrow restore --config {id}/config.toml --escrow-key {key_id}/escrow.key")
-    };
-    let check =
-        |key_id| format!("escrow check --directory 0/escrow --escrow-key {key_id}/escrow.key");
+    (0..4).for_each(|id| move_key_offline(&consortium, id));
+    let restore =
+        |id, key_id| format!("escrow restore --config {id}/config.toml --escrow-key {key_id}.key");
+    let check = |key_id| format!("escrow check --directory 0/escrow --escrow-key {key_id}.key");
     consortium.workspace.check_command(&check(0), 0);
     consortium.workspace.check_command(&check(1), 1);
     for id in 0..2 {
@@ -49,7 +136,7 @@ async fn warn_about_missing_or_local_escrow() {
     };
     let description = describe_escrow();
     assert!(description.contains("on the volume of secrets_directory"));
-    assert!(description.contains("escrow.key off this machine"));
+    assert!(description.contains(".key off this machine"));
     consortium.edit_config(0, |config| {
         (config.escrow_directory, config.escrow_public_key) = (None, None)
     });

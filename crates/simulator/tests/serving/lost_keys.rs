@@ -1,0 +1,149 @@
+//! Operators that lose the key of a running ceremony, and the health of restored operators.
+
+use vidalia_consensus::Body;
+use vidalia_governance::GovernanceOperation;
+use vidalia_replica::{Message, Restriction};
+use vidalia_simulator::{Delivery, Disks, Envelope};
+use vidalia_types::{Epoch, ProtocolVersion};
+
+use crate::*;
+
+const RESTORED: [OperatorId; 2] = [OperatorId(2), OperatorId(3)];
+
+/// Returns images of `RESTORED` from before a resharing, which has started and has its keys.
+fn start_resharing(cluster: &mut Cluster) -> Result<[Disks; 2], Violation> {
+    cluster.run_for(3_000)?;
+    let images = RESTORED.map(|id| cluster.get_disks(id).copy_files());
+    let operation = GovernanceOperation::RequestReshare { epoch: Epoch(1) };
+    assert!(cluster.submit_governance(OBSERVER, OBSERVER, &operation)?);
+    cluster.run_until(20_000, |cluster| {
+        let governance = cluster.get_governance(OBSERVER).unwrap();
+        (governance.get_running_ceremony()).is_some_and(|ceremony| !ceremony.is_awaiting_keys())
+    })?;
+    Ok(images)
+}
+
+fn restore_secrets(cluster: &mut Cluster, id: OperatorId, image: Disks) -> Result<(), Violation> {
+    cluster.stop_operator(id);
+    cluster.get_disks(id).secrets = image.secrets;
+    cluster.start_operator(id)
+}
+
+fn get_epoch(cluster: &Cluster) -> Epoch {
+    let governance = cluster.get_governance(OBSERVER).unwrap();
+    governance.get_committee().epoch
+}
+
+fn check_health(cluster: &Cluster, id: OperatorId) -> Result<(), Restriction> {
+    let status = cluster.get_frontend(id).unwrap().get_status();
+    assert_eq!(status.is_ready, status.restrictions.check_health().is_ok());
+    status.restrictions.check_health()
+}
+
+fn run_until_all_are_healthy_in_a_later_epoch(cluster: &mut Cluster) -> Result<(), Violation> {
+    let operators = list_operators(0..4);
+    cluster.run_until(200_000, |cluster| {
+        get_epoch(cluster) > Epoch(1)
+            && operators
+                .iter()
+                .all(|id| check_health(cluster, *id).is_ok())
+    })
+}
+
+/// Operator 3 is restored before its report, and operator 2 after the agreement.
+fn restore_two_before_the_deadline(cluster: &mut Cluster) -> Result<(), Violation> {
+    let [second, first] = start_resharing(cluster)?;
+    restore_secrets(cluster, RESTORED[1], first)?;
+    cluster.run_until(20_000, |cluster| {
+        let governance = cluster.get_governance(OBSERVER).unwrap();
+        governance
+            .get_running_ceremony()
+            .unwrap()
+            .agreement
+            .is_some()
+    })?;
+    restore_secrets(cluster, RESTORED[0], second)
+}
+
+#[test]
+fn keep_group_key_if_two_of_four_lose_their_keys_before_the_deadline() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let mut cluster = Cluster::open(&scenario)?;
+    restore_two_before_the_deadline(&mut cluster)?;
+    run_until_all_are_healthy_in_a_later_epoch(&mut cluster)
+}
+
+#[test]
+fn refuse_switch_of_version_4_that_two_of_four_cannot_decrypt() -> Result<(), Violation> {
+    let mut scenario = build_idle_scenario(0, 4);
+    scenario.setup.protocol_version = ProtocolVersion::V4;
+    let mut cluster = Cluster::open_with(&scenario, |genesis| {
+        genesis.parameters.switch_deadline_ms = 6_000;
+    })?;
+    restore_two_before_the_deadline(&mut cluster)?;
+    cluster.run_for(20_000)?;
+    assert_eq!(get_epoch(&cluster), Epoch(1));
+    cluster.run_until_checkpoint(&list_operators(0..4), 30_000)
+}
+
+#[test]
+fn keep_group_key_if_two_of_four_lose_their_keys_before_the_final_block() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let mut cluster = Cluster::open(&scenario)?;
+    let images = start_resharing(&mut cluster)?;
+    cluster.set_filter(|envelope: &Envelope| match envelope.message {
+        Message::Consensus(message) => match &message.body {
+            Body::Proposal(proposal) if proposal.block.is_final => Delivery::Drop,
+            _ => Delivery::Deliver,
+        },
+        _ => Delivery::Deliver,
+    });
+    cluster.run_until(20_000, |cluster| {
+        cluster.get_governance(OBSERVER).unwrap().is_switch_ready()
+    })?;
+    for (id, image) in RESTORED.into_iter().zip(images) {
+        restore_secrets(&mut cluster, id, image)?;
+    }
+    cluster.set_filter(|_| Delivery::Deliver);
+    run_until_all_are_healthy_in_a_later_epoch(&mut cluster)
+}
+
+/// The ledger, and not the operator's own report, says whether it holds its keys.
+#[test]
+fn pass_no_health_check_from_the_loss_of_a_key_until_a_later_share() -> Result<(), Violation> {
+    let (scenario, id) = (build_idle_scenario(0, 4), RESTORED[1]);
+    let mut cluster = Cluster::open(&scenario)?;
+    let [_, image] = start_resharing(&mut cluster)?;
+    restore_secrets(&mut cluster, id, image)?;
+    let mut faults = std::collections::BTreeSet::new();
+    cluster.run_until(200_000, |cluster| {
+        let has_later_share = get_epoch(cluster) > Epoch(2);
+        if !has_later_share {
+            faults.insert(check_health(cluster, id).unwrap_err());
+        }
+        has_later_share && check_health(cluster, id).is_ok()
+    })?;
+    assert!(faults.contains(&Restriction::NoNextShare) && faults.contains(&Restriction::NoShare));
+    Ok(())
+}
+
+#[test]
+fn sign_again_after_two_of_four_have_started_without_their_data() -> Result<(), Violation> {
+    let (scenario, operators) = (build_idle_scenario(0, 4), list_operators(0..4));
+    let mut cluster = Cluster::open(&scenario)?;
+    stop_operators(&mut cluster, &operators);
+    let volumes = RESTORED.map(|id| cluster.get_disks(id).copy_files());
+    for id in RESTORED {
+        cluster.get_disks(id).wipe_data();
+        cluster.start_operator(id)?;
+    }
+    cluster.run_for(3_000)?;
+    for (id, volume) in RESTORED.into_iter().zip(volumes) {
+        assert!(check_health(&cluster, id).is_err());
+        cluster.stop_operator(id);
+        let disks = cluster.get_disks(id);
+        (disks.data, disks.bulk) = (volume.data, volume.bulk);
+    }
+    start_operators(&mut cluster, &operators)?;
+    cluster.run_until_checkpoint(&operators, 30_000)
+}
