@@ -25,15 +25,8 @@ fn continue_without_the_faulty_operators_in_the_fixed_schedules() {
     // In seed 2108800, a request executes in a final block, which the next committee prunes.
     // In seed 20024113, all members restore backups just after some have signed a handover.
     // In seed 30008425, a needed member installs a snapshot of an epoch whose members have left.
-    // In seed 1799600018703, a read by nonce outlasts the replacement of all honest members.
     for seed in (0..30).chain([
-        2_102_994,
-        2_104_233,
-        2_104_522,
-        2_108_800,
-        20_024_113,
-        30_008_425,
-        1_799_600_018_703,
+        2_102_994, 2_104_233, 2_104_522, 2_108_800, 20_024_113, 30_008_425,
     ]) {
         run_schedule(seed).unwrap_or_else(|error| panic!("{error}"));
     }

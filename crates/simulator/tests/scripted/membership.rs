@@ -1,9 +1,11 @@
 //! Committees that grow and shrink.
 
 use vidalia_replica::{Capability, Message, Restriction};
-use vidalia_simulator::{Cluster, Delivery, OperatorSet, Scenario, Setup, Violation};
+use vidalia_simulator::{
+    ApiForgery, Cluster, Delivery, Fault, FaultKind, OperatorSet, Scenario, Setup, Violation,
+};
 use vidalia_sync::catch_up;
-use vidalia_types::{Now, OperatorId};
+use vidalia_types::{Now, OperatorId, ReceiptId};
 
 #[test]
 fn sign_after_growing_and_shrinking_with_a_silent_member() -> Result<(), Violation> {
@@ -151,6 +153,59 @@ fn rejoin_if_a_newcomer_fails_before_the_first_checkpoint_of_its_committee() -> 
     cluster.run_until_checkpoint(&[absent].into(), 60_000)?;
     cluster.run_until(10_000, |cluster| {
         retired.iter().all(|operator| may_stop(cluster, *operator))
+    })
+}
+
+#[test]
+fn prove_read_that_outlasts_the_replacement_of_all_members() -> Result<(), Violation> {
+    let founders = OperatorSet::from_iter((0..4).map(OperatorId));
+    let mut scenario = Scenario::new(0, Setup::new(4));
+    scenario.load_ms = 0;
+    scenario.plan.faults.push(Fault {
+        at_ms: 0,
+        until_ms: None,
+        operators: founders.clone(),
+        kind: FaultKind::LyingToClients(ApiForgery::NoResponse),
+    });
+    let mut cluster = Cluster::open(&scenario)?;
+    cluster.start_block_read(0, ReceiptId(0), None);
+    let successors = OperatorSet::from([(); 4].map(|()| cluster.create_newcomer()));
+    cluster.propose_membership(&successors, &founders);
+    assert_eq!(cluster.finish_block_reads(120_000)?.len(), 1);
+    Ok(())
+}
+
+/// The newcomer has the disks of a member that has voted and then lost its data and rebooted.
+#[test]
+fn wait_for_a_silent_member_if_a_late_newcomer_has_lost_its_data_and_its_witness()
+-> Result<(), Violation> {
+    let mut scenario = Scenario::new(0, Setup::new(4));
+    scenario.load_ms = 0;
+    let mut cluster = Cluster::open_with(&scenario, |genesis| {
+        genesis.parameters.switch_deadline_ms = 10_000;
+    })?;
+    let (observer, silent, removed) = (OperatorId(0), OperatorId(2), OperatorId(3));
+    let newcomer = cluster.create_newcomer();
+    cluster.forget_initial_log(newcomer);
+    cluster.set_filter(
+        move |envelope| match [envelope.from, envelope.to].contains(&newcomer) {
+            true => Delivery::Drop,
+            false => Delivery::Deliver,
+        },
+    );
+    cluster.propose_membership(&[newcomer].into(), &[removed].into());
+    cluster.run_until(120_000, |cluster| cluster.has_switched(observer))?;
+    cluster.run_until_checkpoint(&[observer].into(), 10_000)?;
+    cluster.stop_operator(silent);
+    cluster.set_filter(|_| Delivery::Deliver);
+    cluster.run_for(30_000)?;
+    let status = cluster.get_frontend(newcomer).unwrap().get_status();
+    let restrictions = status.restrictions.get_restrictions();
+    assert!(restrictions.contains(&Restriction::VoteLogUnconfirmed));
+    assert!(restrictions.contains(&Restriction::NoRecentBlock));
+    cluster.start_operator(silent)?;
+    cluster.run_until(60_000, |cluster| {
+        cluster.get_frontend(newcomer).unwrap().get_status().signing
     })
 }
 
