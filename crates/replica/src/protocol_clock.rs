@@ -8,7 +8,8 @@
 //! A member that restarts after the step has the bad time too. So a time that a current block or an
 //! administrator has *confirmed* is replaced only by a time that is confirmed as well, and an
 //! operator whose time no member has matched takes over the confirmed time of an honest member if that
-//! is earlier than its wall clock. A later time could not be undone, so it is only reported.
+//! is earlier than its wall clock. A later time could not be undone, so it is only reported, as is any
+//! difference that arises after a match.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_types::{Committee, Now, OperatorId, Tally, limits::MAX_CLOCK_OFFSET_MS};
@@ -20,10 +21,12 @@ const MAX_BLOCK_OFFSET_MS: u64 = MAX_STEP_MS / 2;
 /// members can add to a time that is taken over.
 const MAX_DISAGREEMENT_MS: u64 = 125;
 const REQUEST_INTERVAL_MS: u64 = 1_000;
+/// The interval while the time matches. It finds a clock that slews, or that a pause has stopped.
+const MATCHED_REQUEST_INTERVAL_MS: u64 = 10_000;
 /// A report is uncertain by half of its round trip.
 const MAX_ROUND_TRIP_MS: u64 = MAX_STEP_MS / 2;
 
-/// The exchange by which an operator with a stepped clock or an unconfirmed time reads its peers' time.
+/// The exchange by which an operator reads its peers' time.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub enum TimeMessage {
     /// `sent_ms` is the sender's monotonic time, which the report repeats.
@@ -86,8 +89,8 @@ pub(crate) struct ProtocolClock {
     is_matched: bool,
     /// The lead of the wall clock over the protocol time at the last poll, if it has stepped.
     step_ms: Option<i64>,
-    /// The members' confirmed time, while it is later than the unmatched protocol time.
-    later_origin: Option<ClockOrigin>,
+    /// The members' confirmed time, while it differs from the protocol time.
+    member_origin: Option<ClockOrigin>,
     /// What the members have reported since the last request.
     member_origins: Option<Tally<ClockOrigin>>,
     /// The `sent_ms` and `is_confirmed` of the last request.
@@ -107,7 +110,7 @@ impl ProtocolClock {
             is_confirmed: boot_origin_ms.is_some(),
             is_matched: false,
             step_ms: None,
-            later_origin: None,
+            member_origin: None,
             member_origins: None,
             last_request: None,
         }
@@ -124,15 +127,15 @@ impl ProtocolClock {
     }
 
     /// Returns the lead of the wall clock over the protocol time if it has stepped, or else over a
-    /// later time of the members.
+    /// differing time of the members.
     pub fn find_step_ms(&self, reading: Now) -> Option<i64> {
-        (self.step_ms).or_else(|| self.later_origin?.find_step_ms(reading))
+        (self.step_ms).or_else(|| self.member_origin?.find_step_ms(reading))
     }
 
     /// Adopts the wall clock on the administrator's command.
     pub fn adopt_wall_clock(&mut self, reading: Now) {
         self.origin = ClockOrigin::from_reading(reading);
-        (self.is_confirmed, self.is_matched, self.later_origin) = (true, true, None);
+        (self.is_confirmed, self.is_matched, self.member_origin) = (true, true, None);
     }
 
     /// Confirms the protocol time if it matches `timestamp_ms`, that of the newest committed block.
@@ -155,10 +158,11 @@ impl ProtocolClock {
             _ => {}
         }
         let sent_ms = reading.monotonic_ms;
-        if (self.is_matched && step_ms.is_none())
-            || (self.last_request)
-                .is_some_and(|(last_ms, _)| sent_ms < last_ms + REQUEST_INTERVAL_MS)
-        {
+        let interval_ms = match self.is_matched && self.find_step_ms(reading).is_none() {
+            true => MATCHED_REQUEST_INTERVAL_MS,
+            false => REQUEST_INTERVAL_MS,
+        };
+        if (self.last_request).is_some_and(|(last_ms, _)| sent_ms < last_ms + interval_ms) {
             return None;
         }
         let is_confirmed = self.is_confirmed || step_ms.is_none();
@@ -217,19 +221,16 @@ impl ProtocolClock {
             self.origin = ClockOrigin::from_reading(reading);
         } else if has_match(self.origin.correct_reading(reading)) {
             // The origin stays, so that steps within its tolerance keep adding up.
-        } else if self.is_matched
-            || !is_confirmed
-            || !origins.count_matching(agrees).has_honest_member()
-        {
+        } else if !is_confirmed || !origins.count_matching(agrees).has_honest_member() {
             return None;
-        } else if unix_ms < reading.unix_ms {
+        } else if !self.is_matched && unix_ms < reading.unix_ms {
             // The wall clock has not matched, although its lead may be below `MAX_STEP_MS`.
             self.origin = origin;
         } else {
-            self.later_origin = Some(origin);
+            self.member_origin = Some(origin);
             return None;
         }
-        self.later_origin = None;
+        self.member_origin = None;
         self.is_confirmed |= is_confirmed;
         // The first request may have waited for a connection, which makes its reports inexact.
         self.is_matched |= is_confirmed && round_trip_ms <= MAX_CLOCK_OFFSET_MS;

@@ -55,7 +55,7 @@ pub struct Status {
     /// Why the operator does not vote, sign or answer; empty while it is healthy.
     pub restrictions: ServingState,
     /// The lead of the wall clock over the protocol time while a step of it is ignored, or over the
-    /// members' time while it is behind that since the boot.
+    /// members' time while it differs from that.
     pub clock_step_ms: Option<i64>,
     /// The last block for which this operator may have released a share.
     pub signed_height: Height,

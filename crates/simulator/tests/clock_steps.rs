@@ -369,6 +369,26 @@ fn report_a_clock_that_is_behind_the_members_after_a_boot() -> Result<(), Violat
     check_true_time(&mut cluster)
 }
 
+#[test]
+fn report_a_clock_that_leaves_the_members_by_less_than_a_step() -> Result<(), Violation> {
+    for error_ms in [-1_000, 1_000] {
+        let scenario = Scenario::new(0, Setup::new(4));
+        let (mut cluster, operator) = (Cluster::open(&scenario)?, OperatorId(1));
+        cluster.run_for(4_000)?;
+        falsify_time_reports(&mut cluster, error_ms);
+        cluster.set_clock_error(operator, error_ms);
+        cluster.run_for(12_000)?;
+        let step_ms = get_clock_step(&cluster, operator);
+        assert!(step_ms.is_some_and(|step_ms| step_ms.abs_diff(error_ms) < 100));
+        cluster.set_clock_error(operator, 0);
+        cluster.run_for(12_000)?;
+        for operator in list_operators() {
+            assert_eq!(get_clock_step(&cluster, operator), None);
+        }
+    }
+    Ok(())
+}
+
 /// Over `f` members have a wrong time here, which may stop signing but must not move it ahead.
 #[test]
 fn take_over_no_later_time_than_the_own_clock_has() -> Result<(), Violation> {

@@ -15,13 +15,14 @@ nothing was signed. With a step of 3 s every period was late, and `status` exite
 **Fix.** The witness holds the confirmed origin from the moment at which it changes, and a process of the same boot continues it as confirmed.
 A future time ends as at a running operator: by SIGUSR2, by the members' time, or by a restart document.
 After a boot, an operator still takes over no later time, which could not be undone. It now reports the difference in `clock_step_ms`, so `status` fails.
+A running operator repeats that comparison every 10 s, which also reports a slewed clock, a paused machine and a step below 2 s.
 The rules of voting and signing are unchanged.
 
-**Cost.** A restart no longer adopts a correct step backward; SIGUSR2 or `f + 1` members with that time do.
+**Cost.** A restart no longer adopts a correct step backward; SIGUSR2 or `f + 1` members with that time do. Each pair of operators exchanges four messages of under 20 bytes every 10 s.
 
 **Tests.** In crates/simulator/tests/clock_steps.rs, each seen to fail before the fix: `keep_the_time_across_restarts_of_processes_after_a_backward_step`,
 `add_up_small_steps_across_restarts_of_processes`, `take_over_the_time_of_members_that_have_restarted_in_a_halt`,
-`keep_an_adopted_clock_across_a_restart_without_a_vote` and `report_a_clock_that_is_behind_the_members_after_a_boot`.
+`keep_an_adopted_clock_across_a_restart_without_a_vote`, `report_a_clock_that_leaves_the_members_by_less_than_a_step` and `report_a_clock_that_is_behind_the_members_after_a_boot`.
 
 **A changed test.** One test asserted a documented halt: a suspended operator beside restarted peers waits for SIGUSR2. Their time is now confirmed, so it resumes by itself.
 That case asserts the resumption, and the halt keeps its test with peers that have rebooted.

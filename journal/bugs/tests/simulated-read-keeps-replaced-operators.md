@@ -9,4 +9,4 @@ The [procedure](../../../docs/consortium.md#joining) gives clients a new registr
 
 **Fix.** An open read gets the URL of each newcomer. It keeps its nonce and its start, so its freshness check and its deadline are as before.
 
-**Test.** `prove_read_that_outlasts_the_replacement_of_all_members` timed out before the fix. The seed itself has another trace since protocol version 5.
+**Test.** `prove_read_that_outlasts_the_replacement_of_all_members` timed out before the fix. The seed passes with this fix alone, and has another trace since protocol version 5.
