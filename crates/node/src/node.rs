@@ -76,9 +76,7 @@ pub fn run_node<C: Core>(
     check_descriptor_limit()?;
     let genesis: Arc<Genesis> = Arc::new(read_json(&config.genesis_file)?);
     let directories = Directories::open_locked(config)?;
-    let secrets = load_secrets(config, &genesis, &*directories.secrets)?;
-    secure_escrow_key(config)?;
-    upgrade::remove_finished_change(&*directories.secrets).map_err(FatalError::from)?;
+    let secrets = prepare_secrets(config, &genesis, &*directories.secrets)?;
     let archive = prepare_storage(config, genesis.clone(), &directories)?;
     let shutdown = listen_for_shutdown()?;
     let api_listener = bind_listener(config.api.listen_address)?;
@@ -145,6 +143,18 @@ pub fn run_node<C: Core>(
     drop(context);
     runtime.shutdown_background();
     result
+}
+
+/// Like `load_secrets`, and then makes the changes to `directory` that precede a start.
+fn prepare_secrets(
+    config: &Config,
+    genesis: &Genesis,
+    directory: &dyn FileSystem,
+) -> Result<OperatorSecrets, NodeError> {
+    let secrets = load_secrets(config, genesis, directory)?;
+    secure_escrow_key(config)?;
+    upgrade::remove_finished_change(directory).map_err(FatalError::from)?;
+    Ok(secrets)
 }
 
 fn start_transport(
