@@ -5,13 +5,11 @@ use std::ops::Range;
 use vidalia_types::Hash;
 
 use crate::{
-    CHUNK_LENGTH, Levels, Record, Subtree,
+    Levels, Record, Subtree,
     levels::{append_siblings, copy_hashes},
     sparse::PAGE_LEVEL,
 };
 
-/// Lowest base level of a view, and the highest of its tree.
-pub(crate) const MIN_PAGE_LEVEL: u32 = 4;
 /// A view with pages of up to `2^USUAL_PAGE_LEVEL` records has at most `2^USUAL_PAGE_COUNT_LOG`.
 const USUAL_PAGE_LEVEL: u32 = 10;
 const USUAL_PAGE_COUNT_LOG: u32 = 13;
@@ -21,15 +19,10 @@ const MAX_PAGE_COUNT_LOG: u32 = 17;
 const PREFAULT_NODE_COUNT: usize = 1 << 14;
 
 fn choose_page_level(size: usize) -> u32 {
-    // A chunk that a view contains can become sparse. It then lacks the lower levels.
-    let min_level = if size < CHUNK_LENGTH {
-        MIN_PAGE_LEVEL
-    } else {
-        PAGE_LEVEL
-    };
+    // Any chunk of a view can become complete and then sparse. It then lacks the lower levels.
     let size_log = size.next_power_of_two().ilog2();
     (size_log.saturating_sub(USUAL_PAGE_COUNT_LOG))
-        .clamp(min_level, USUAL_PAGE_LEVEL)
+        .clamp(PAGE_LEVEL, USUAL_PAGE_LEVEL)
         .max(size_log.saturating_sub(MAX_PAGE_COUNT_LOG))
 }
 

@@ -26,19 +26,19 @@ use crate::{
     subtree::Nodes,
     try_map_tasks,
     undo::{UndoLog, UndoValue},
-    view::MIN_PAGE_LEVEL,
 };
 
 /// Initial limit of the base level, which limits all levels to 1.6 GB.
 /// See `journal/decisions/state-tree.md`.
 const MAX_BASE_NODES: usize = 24 << 20;
+const MAX_BASE_LEVEL: u32 = 4;
 const CACHE_LINE_BYTES: usize = 64;
 /// Number of records whose leaf hashes stay in the L2 cache.
 const SLICE_LENGTH: usize = 1 << 11;
 
 /// Returns the lowest level that a tree with `size` records in dense chunks stores.
 fn choose_base_level(size: usize, max_base_nodes: usize) -> u32 {
-    ((1..MIN_PAGE_LEVEL).find(|level| size >> level <= max_base_nodes)).unwrap_or(MIN_PAGE_LEVEL)
+    ((1..MAX_BASE_LEVEL).find(|level| size >> level <= max_base_nodes)).unwrap_or(MAX_BASE_LEVEL)
 }
 
 /// Writes the `nodes` of `level` above `records`, which are the chunk `chunk_index`.

@@ -8,6 +8,7 @@ use super::{RecordTree, choose_base_level};
 use crate::{
     CHUNK_LENGTH, CHUNK_LEVEL, Levels, PAGE_LENGTH, Record, SparseChunk, join_tasks,
     large_array::{AddressRange, LargeArray},
+    levels::copy_hashes,
     sparse::PAGE_LEVEL,
     subtree::{Nodes, hash_indexed_records, hash_parent_nodes},
     try_pipeline_tasks,
@@ -92,6 +93,12 @@ impl<R: Record, U: UndoValue<R>> RecordTree<R, U> {
     #[inline]
     pub fn find_sparse_chunk(&self, index: usize) -> Option<&SparseChunk<R>> {
         self.sparse_chunks.get(index >> CHUNK_LEVEL)?.as_deref()
+    }
+
+    /// Returns the committed roots of `pages`, which are complete.
+    pub fn copy_page_roots(&self, pages: Range<usize>) -> Vec<Hash> {
+        self.assert_committed();
+        copy_hashes(&self.levels.get_nodes(PAGE_LEVEL)[pages])
     }
 
     pub fn count_pruned_records(&self) -> usize {
