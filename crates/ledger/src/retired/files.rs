@@ -9,9 +9,8 @@ use std::{
 use parking_lot::Mutex;
 use vidalia_merkle::{CHUNK_LENGTH, PAGE_LENGTH, SparseChunk};
 use vidalia_storage::{
-    CHECKSUM_BYTES, FileFormat, FileSystem, HEADER_BYTES, StorageError, StorageResult,
-    TEMPORARY_SUFFIX, append_checksum, ignore_corruption, parse_file_number, salvage_file,
-    strip_checksum,
+    CHECKSUM_BYTES, File, FileFormat, FileSystem, HEADER_BYTES, StorageError, StorageResult,
+    TEMPORARY_SUFFIX, append_checksum, parse_file_number, salvage_file, strip_checksum,
 };
 use zerocopy::{FromBytes, FromZeros, IntoBytes, little_endian::U32};
 
@@ -103,23 +102,40 @@ pub(super) fn find_pages(chunk_index: usize, bytes: &[u8]) -> Pages {
     pages
 }
 
+/// Returns what `read` gets from the start of the file of chunk `chunk_index`, or no bytes if that is
+/// missing or damaged. It fails for an unknown version, and if the file cannot be read now.
+fn salvage_bytes(
+    data: &dyn FileSystem,
+    chunk_index: usize,
+    read: impl FnOnce(&dyn File) -> StorageResult<Vec<u8>>,
+) -> StorageResult<Vec<u8>> {
+    let name = format_name(chunk_index);
+    let bytes =
+        (data.open_file(&name)).and_then(|file| file.map_or(Ok(Vec::new()), |file| read(&*file)));
+    let bytes = match bytes.map_err(StorageError::into_recoverable) {
+        Err(error) if error.is_corruption() => Vec::new(),
+        bytes => bytes?,
+    };
+    match FORMAT.check_header(&name, &bytes) {
+        Err(error) if !error.is_corruption() => Err(error),
+        _ => Ok(bytes),
+    }
+}
+
 /// Returns the intact pages in the file of chunk `chunk_index`, even if its offsets are damaged.
 pub(super) fn salvage_pages(data: &dyn FileSystem, chunk_index: usize) -> StorageResult<Pages> {
-    let name = format_name(chunk_index);
-    let bytes = (data.open_file(&name))
-        .and_then(|file| file.map_or(Ok(Vec::new()), |file| salvage_file(&*file)));
-    let bytes = ignore_corruption(bytes.map_err(StorageError::into_recoverable))?;
-    let bytes = bytes.unwrap_or_default();
-    ignore_corruption(FORMAT.check_header(&name, &bytes))?;
+    let bytes = salvage_bytes(data, chunk_index, salvage_file)?;
     Ok(find_pages(chunk_index, &bytes))
 }
 
-/// Atomically replaces the file of chunk `chunk_index`. The caller syncs the directory.
+/// Atomically replaces the file of chunk `chunk_index`, unless that has an unknown version. The caller
+/// syncs the directory.
 pub(super) fn write_pages(
     data: &dyn FileSystem,
     chunk_index: usize,
     pages: &Pages,
 ) -> StorageResult<()> {
+    salvage_bytes(data, chunk_index, |file| file.read_bytes(0, HEADER_BYTES))?;
     let (ends, pages) = encode_pages(chunk_index, pages);
     let temporary_name = format!("receipts-{chunk_index:06}{TEMPORARY_SUFFIX}");
     let file = data.create_file(&temporary_name)?;
@@ -157,19 +173,17 @@ fn read_pages(data: &dyn FileSystem, pages: Range<usize>) -> StorageResult<Vec<R
     Ok(records)
 }
 
-/// Returns the records in `range`, within one pruned chunk: the ascending `held` ones, and the others
+/// Returns the records of `pages`, within one pruned chunk: the ascending `held` ones, and the others
 /// from its file. A page in which one of those is active precedes the pruning.
 pub(super) fn read_records(
     data: &dyn FileSystem,
-    range: Range<usize>,
+    pages: Range<usize>,
     held: impl Iterator<Item = (usize, ReceiptRecord)>,
 ) -> StorageResult<Vec<ReceiptRecord>> {
-    let pages = range.start / PAGE_LENGTH..range.end.div_ceil(PAGE_LENGTH);
+    let start = pages.start * PAGE_LENGTH;
     let mut records = read_pages(data, pages).map_err(StorageError::into_recoverable)?;
-    records.drain(..range.start % PAGE_LENGTH);
-    records.truncate(range.len());
     let mut held = held.peekable();
-    for (record, index) in records.iter_mut().zip(range) {
+    for (record, index) in records.iter_mut().zip(start..) {
         match held.next_if(|held| held.0 == index) {
             Some((_, held)) => *record = held,
             None if record.is_active() => {
@@ -189,6 +203,7 @@ pub(crate) fn restore_chunk(
     chunk: &SparseChunk<ReceiptRecord>,
 ) -> StorageResult<Vec<ReceiptRecord>> {
     let range = chunk_index * CHUNK_LENGTH..(chunk_index + 1) * CHUNK_LENGTH;
-    let held = chunk.iterate_records(range.clone());
-    read_records(data, range, held.map(|(index, record)| (index, *record)))
+    let held = chunk.iterate_records(range);
+    let pages = chunk_index * PAGE_COUNT..(chunk_index + 1) * PAGE_COUNT;
+    read_records(data, pages, held.map(|(index, record)| (index, *record)))
 }

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use vidalia_merkle::{CHUNK_LENGTH, ChunkMask, SparseChunk};
-use vidalia_storage::ignore_corruption;
 
 use super::{ChunkSummary, files, summary::ActiveIssues};
 use crate::{
@@ -137,14 +136,7 @@ fn copy_prunable_chunk(
     if !is_worth_pruning(&mask, Some(chunk.get_parts().1.len())) {
         return Ok(None);
     }
-    let records = ignore_corruption(files::restore_chunk(
-        &*shared.context.data,
-        chunk_index,
-        &chunk,
-    ))?;
-    if records.is_none() {
-        shared.report_damaged_file(id.get_range().start);
-    }
+    let records = shared.try_restore_chunk(chunk_index, &chunk)?;
     Ok(records.map(|records| (records, mask)))
 }
 

@@ -2,8 +2,7 @@
 
 use std::ops::Range;
 
-use vidalia_merkle::{CHUNK_LENGTH, Subtree};
-use vidalia_storage::ignore_corruption;
+use vidalia_merkle::{CHUNK_LENGTH, PAGE_LENGTH, SparseChunk, Subtree, hash_groups, hash_records};
 use vidalia_types::Hash;
 
 use super::files;
@@ -25,7 +24,26 @@ impl SharedState {
         }
     }
 
+    /// Returns all records of `chunk`, unverified, or `None` if its file is damaged or cannot be
+    /// read now. It reports only the former.
+    pub(super) fn try_restore_chunk(
+        &self,
+        chunk_index: usize,
+        chunk: &SparseChunk<ReceiptRecord>,
+    ) -> LedgerResult<Option<Vec<ReceiptRecord>>> {
+        match files::restore_chunk(&*self.context.data, chunk_index, chunk) {
+            Err(error) if error.is_recoverable() => {
+                if error.is_corruption() {
+                    self.report_damaged_file(chunk_index * CHUNK_LENGTH);
+                }
+                Ok(None)
+            }
+            result => Ok(Some(result?)),
+        }
+    }
+
     /// Returns the latest records in `range`, which is within one chunk and may pass the last receipt.
+    /// A checksum does not show that a page belongs to this registry, so each is compared with its root.
     pub(crate) fn read_receipts(&self, range: Range<usize>) -> LedgerResult<Vec<ReceiptRecord>> {
         let tables = self.tables.read();
         let Some(chunk) = tables.receipts.find_sparse_chunk(range.start) else {
@@ -33,14 +51,25 @@ impl SharedState {
             (tables.receipts).visit_records(range, |_, record| records.push(*record));
             return Ok(records);
         };
-        let held = chunk.iterate_records(range.clone());
-        let held = Vec::from_iter(held.map(|(index, record)| (index, *record)));
-        drop(tables);
-        if held.len() == range.len() {
-            return Ok(held.into_iter().map(|(_, record)| record).collect());
+        if chunk.iterate_records(range.clone()).count() == range.len() {
+            return Ok(Vec::from_iter(
+                chunk.iterate_records(range).map(|(_, record)| *record),
+            ));
         }
-        let records = files::read_records(&*self.context.data, range.clone(), held.into_iter());
-        ignore_corruption(records)?.ok_or_else(|| self.report_damaged_file(range.start))
+        let pages = range.start / PAGE_LENGTH..range.end.div_ceil(PAGE_LENGTH);
+        let start = pages.start * PAGE_LENGTH;
+        let held = chunk.iterate_records(start..pages.end * PAGE_LENGTH);
+        let held = Vec::from_iter(held.map(|(index, record)| (index, *record)));
+        let roots = tables.receipts.copy_page_roots(pages.clone());
+        drop(tables);
+        let hash_pages = |records| hash_groups(hash_records(start, records), PAGE_LENGTH.ilog2());
+        match files::read_records(&*self.context.data, pages, held.into_iter()) {
+            Ok(ref records) if hash_pages(records) == roots => {
+                Ok(records[range.start - start..range.end - start].to_vec())
+            }
+            Err(error) if !error.is_corruption() => Err(error.into()),
+            _ => Err(self.report_damaged_file(range.start)),
+        }
     }
 
     /// Returns receipt `index` and its path in `subtree`, which is checked against the tree.

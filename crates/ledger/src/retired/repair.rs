@@ -4,11 +4,13 @@
 use std::sync::{Arc, Weak};
 
 use vidalia_merkle::{CHUNK_LENGTH, PAGE_LENGTH, SparseChunk, compute_root, hash_records};
-use vidalia_storage::ignore_corruption;
+use vidalia_storage::StorageError;
 use vidalia_types::Hash;
 
 use super::files::{self, Pages};
-use crate::{LedgerReader, LedgerResult, records::ReceiptRecord, shared_state::SharedState};
+use crate::{
+    LedgerError, LedgerReader, LedgerResult, records::ReceiptRecord, shared_state::SharedState,
+};
 
 /// A copy of a pruned chunk, against which pages are verified.
 struct PageVerifier {
@@ -46,19 +48,29 @@ impl PageVerifier {
 }
 
 impl SharedState {
-    /// Reports the file of chunk `chunk_index` unless it matches the tree. Returns false if that chunk
-    /// is not pruned.
+    /// Reports the file of chunk `chunk_index` unless it matches the tree, and fails unless the
+    /// chunk's summary matches the file. Returns false if that chunk is not pruned.
     pub(crate) fn scrub_file(&self, chunk_index: usize) -> LedgerResult<bool> {
         let Some(verifier) = PageVerifier::new(self, chunk_index) else {
             return Ok(false);
         };
-        let records = files::restore_chunk(&*self.context.data, chunk_index, &verifier.chunk);
-        let root = ignore_corruption(records)?
-            .map(|records| compute_root(hash_records(verifier.first_index, &records)));
-        if root != Some(compute_root(verifier.page_roots)) {
-            self.report_damaged_file(verifier.first_index);
+        let Some(records) = self.try_restore_chunk(chunk_index, &verifier.chunk)? else {
+            return Ok(true);
+        };
+        let index = verifier.first_index;
+        if compute_root(hash_records(index, &records)) != compute_root(verifier.page_roots) {
+            self.report_damaged_file(index);
+            return Ok(true);
         }
-        Ok(true)
+        let tables = self.tables.read();
+        let summary = tables.summaries[&chunk_index].clone();
+        let terms_count = tables.site_index.count_earlier_terms(index);
+        drop(tables);
+        let (table, index) = ("summaries of retired receipts", index as u64);
+        (summary
+            .matches_records(&records, terms_count)
+            .then_some(true))
+        .ok_or(LedgerError::CorruptMemory { table, index })
     }
 }
 
@@ -115,9 +127,16 @@ impl LedgerReader {
     }
 
     /// Stores the valid pages in the unverified `bytes` that the file of chunk `chunk_index` lacks.
-    /// Returns whether the file is intact afterwards.
+    /// Returns whether the file is intact afterwards. A file that cannot be read now stays unchanged.
     pub fn repair_retired_file(&self, chunk_index: u32, bytes: &[u8]) -> LedgerResult<bool> {
-        let (data, chunk_index) = (&*self.shared.context.data, chunk_index as usize);
+        match self.merge_pages(chunk_index as usize, bytes) {
+            Err(StorageError::Unavailable { .. }) => Ok(false),
+            result => Ok(result?),
+        }
+    }
+
+    fn merge_pages(&self, chunk_index: usize, bytes: &[u8]) -> Result<bool, StorageError> {
+        let data = &*self.shared.context.data;
         let _lock = self.shared.retired.write_lock.lock();
         let Some(verifier) = PageVerifier::new(&self.shared, chunk_index) else {
             return Ok(false);

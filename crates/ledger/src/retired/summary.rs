@@ -1,6 +1,9 @@
 //! What the indexes of splits and of sites need of a pruned chunk, so that loading reads no file.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_merkle::CHUNK_LENGTH;
@@ -14,7 +17,7 @@ pub(crate) const SITE_PAGE_LENGTH: usize = CHUNK_LENGTH / u64::BITS as usize;
 /// The summary of each pruned chunk, by its index.
 pub(crate) type Summaries = BTreeMap<usize, Arc<ChunkSummary>>;
 
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct SiteSummary {
     pub(crate) site: u32,
     pub(crate) issued_count: u32,
@@ -23,7 +26,7 @@ pub(crate) struct SiteSummary {
 }
 
 /// The receipts of a chunk that belong to one issue that has been split.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct SplitSummary {
     pub(crate) terms_index: u32,
     pub(crate) part_count: u32,
@@ -31,7 +34,7 @@ pub(crate) struct SplitSummary {
     pub(crate) first_quantity: u64,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ChunkSummary {
     /// The number of receipts in each page that are no parts.
     pub(crate) issued_counts: Vec<u16>,
@@ -71,6 +74,21 @@ impl ChunkSummary {
             sites: sites.into_values().collect(),
             splits: splits.into_values().collect(),
         }
+    }
+
+    /// Returns whether this summarizes `records`, which may be of a later state. No root covers a
+    /// summary. An issue may be missing unless the chunk has a part and an active receipt of it.
+    pub(super) fn matches_records(&self, records: &[ReceiptRecord], terms_count: u32) -> bool {
+        let mut expected = Self::new(records, terms_count);
+        let stored = BTreeSet::from_iter(self.splits.iter().map(|split| split.terms_index));
+        let active = records.iter().filter(|record| record.is_active());
+        let active =
+            BTreeSet::from_iter(active.map(|record| record.to_receipt(ReceiptId(0)).terms_index));
+        expected.splits.retain(|split| {
+            stored.contains(&split.terms_index)
+                || (split.part_count > 0 && active.contains(&split.terms_index))
+        });
+        *self == expected
     }
 
     pub(crate) fn count_issued_receipts(&self) -> u32 {

@@ -6,7 +6,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vidalia_governance::Change;
 use vidalia_ledger::{ChunkSource, LedgerError, Section, SnapshotAssembler, read_manifests};
-use vidalia_storage::{FileFormat, FileSystem, append_checksum};
+use vidalia_storage::{FileFormat, FileSystem, StorageError, append_checksum};
 use vidalia_types::*;
 
 use crate::{blocks::build_test_genesis, harness::*};
@@ -361,6 +361,110 @@ fn write_snapshots_and_report_a_file_that_cannot_be_opened() {
         matches!(error, LedgerError::CorruptRetired { .. }),
         "{error}"
     );
+}
+
+#[test]
+fn refuse_and_repair_the_file_of_another_registry() {
+    let harness = create_pruned_operator();
+    let (peer, expected) = (harness.disk.copy_files(), harness.get_receipt(1_234));
+    let mut genesis = Genesis::clone(&peer.genesis);
+    genesis.test_state.as_mut().unwrap().account_count = 7;
+    write_file(
+        &harness.disk,
+        &read_file(&Harness::from_genesis(genesis).disk),
+    );
+    for error in [
+        harness.reader.get_receipt(expected.id).err(),
+        (harness.reader.list_site_receipts(SiteId(0), expected.id, 1)).err(),
+    ] {
+        assert!(
+            matches!(error, Some(LedgerError::CorruptRetired { .. })),
+            "{error:?}"
+        );
+    }
+    repair_files(&harness, &peer);
+    assert_eq!(harness.get_receipt(1_234), expected);
+}
+
+#[test]
+fn keep_a_file_of_an_unknown_version_in_a_rebuild() {
+    let mut source = create_pruned_operator();
+    source.execute_block(&[]);
+    source.write_snapshot();
+    let disk = rebuild_operator(&source).disk;
+    let (magic, version) = (*b"VDLARETD", 99);
+    let header = FileFormat { magic, version }.encode_header();
+    write_file(&disk, &header);
+    let error = vidalia_ledger::Ledger::load(&disk.get_context()).err();
+    assert!(
+        matches!(
+            error,
+            Some(LedgerError::Storage(StorageError::Version {
+                actual: 99,
+                ..
+            }))
+        ),
+        "{error:?}"
+    );
+    assert_eq!(read_file(&disk), header);
+}
+
+#[test]
+fn keep_intact_pages_while_descriptors_are_exhausted() {
+    let harness = create_pruned_operator();
+    let (intact, pages) = (read_file(&harness.disk), read_pages(&harness.disk));
+    harness.disk.data.fail_next_opens(1);
+    let is_intact = (harness.reader).repair_retired_file(0, &pages[..pages.len() / 10]);
+    assert!(!is_intact.unwrap());
+    assert!(read_file(&harness.disk) == intact);
+
+    harness.disk.data.fail_next_opens(3);
+    let source = harness.reader.get_page_source();
+    assert!(harness.reader.get_receipt(ReceiptId(101)).is_err());
+    assert!(source.read_pages(0).is_err());
+    assert!(source.scrub_file(0).unwrap());
+    assert_eq!(harness.reader.count_damaged_files(), 0);
+}
+
+#[test]
+fn find_a_wrong_summary_that_has_the_right_checksum() {
+    let disk = create_pruned_operator().disk;
+    let name = "snapshot-00000000000000000000.complete";
+    let file = disk.data.open_file(name).unwrap().unwrap();
+    let mut bytes = file.read_all().unwrap();
+    // The issued receipts of site 0, and the pages in which it has receipts.
+    let site_summary = encode(&(CHUNK_LENGTH as u32, u64::MAX));
+    let mut windows = bytes.windows(site_summary.len());
+    let offset = windows.position(|bytes| bytes == site_summary).unwrap() + 4;
+    // Adding the polynomial of CRC-32 keeps the checksum.
+    let polynomial = 0x1_db71_0641_u64;
+    bytes[offset..offset + 8].copy_from_slice(&(u64::MAX ^ polynomial).to_le_bytes());
+    disk.data.remove_file(name).unwrap();
+    disk.data.create_file(name).unwrap().append(&bytes).unwrap();
+    let harness = Harness::load(disk, 0, 0);
+    let result = harness.reader.get_page_source().scrub_file(0);
+    assert!(
+        matches!(result, Err(LedgerError::CorruptMemory { .. })),
+        "{result:?}"
+    );
+}
+
+#[test]
+fn prove_against_a_state_that_precedes_the_first_complete_chunk() {
+    let mut genesis = build_test_genesis(CHUNK_LENGTH - 1, 1, 0);
+    genesis.test_state.as_mut().unwrap().active_receipt_count = Some(3_000);
+    let mut harness = Harness::from_genesis(genesis);
+    harness.execute_block(&[]);
+    let checkpoint = harness.end_period();
+    let prove_receipts = |harness: &Harness| {
+        let ids = (0..CHUNK_LENGTH - 1).rev().step_by(100);
+        Vec::from_iter(ids.map(|id| harness.prove_receipt(&checkpoint, id)))
+    };
+    let expected = prove_receipts(&harness);
+    harness.expect_outcome(0, build_issue(CHUNK_LENGTH - 1), Outcome::Committed);
+    harness.write_snapshot();
+    assert!(harness.reader.count_pruned_receipts() > 0);
+    assert!(prove_receipts(&harness) == expected);
 }
 
 /// Returns a line with `label`, the name and the hash of each snapshot and retired file.

@@ -14,6 +14,7 @@ use std::{
 use parking_lot::{Mutex, MutexGuard};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rustix::io::Errno;
 
 use self::inode::Inode;
 use crate::{File, FileSystem, StorageError, StorageResult, build_short_read_error};
@@ -48,6 +49,7 @@ struct State {
     capacity_bytes: Option<u64>,
     read_only_name: Option<String>,
     inaccessible_name: Option<String>,
+    failing_open_count: u32,
     should_fail_reads: bool,
 }
 
@@ -143,6 +145,11 @@ impl MemoryFileSystem {
         self.state.lock().inaccessible_name = name.map(str::to_owned);
     }
 
+    /// Makes the next `count` calls of `open_file` fail for lack of descriptors.
+    pub fn fail_next_opens(&self, count: u32) {
+        self.state.lock().failing_open_count = count;
+    }
+
     /// While `should_fail`, every read fails as that of an unreadable sector does.
     pub fn set_read_failure(&self, should_fail: bool) {
         self.state.lock().should_fail_reads = should_fail;
@@ -231,10 +238,16 @@ impl FileSystem for MemoryFileSystem {
     }
 
     fn open_file(&self, name: &str) -> StorageResult<Option<Arc<dyn File>>> {
-        if self.state.lock().inaccessible_name.as_deref() == Some(name) {
+        let mut state = self.state.lock();
+        if state.inaccessible_name.as_deref() == Some(name) {
             let cause = ErrorKind::PermissionDenied.into();
             return Err(StorageError::from_io("open", name, cause));
         }
+        if let Some(count) = state.failing_open_count.checked_sub(1) {
+            state.failing_open_count = count;
+            return Err(StorageError::from_io("open", name, Errno::MFILE.into()));
+        }
+        drop(state);
         Ok(self.open_handle(name, false))
     }
 
