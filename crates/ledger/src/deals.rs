@@ -4,13 +4,14 @@
 use vidalia_types::{
     AccountId, Cause, DERIVED_KEY, Deal, DealId, DealRecord, DealState, DealStep, LEDGER_ACCOUNT,
     Leg, LegSignature, MAX_ACCOUNT_DEALS, MAX_APPROVALS, MAX_DEAL_INTERVAL_MS, Operation, Outcome,
-    PublicKey, SignedDeal, encode,
+    ProtocolVersion, PublicKey, SignedDeal, encode,
 };
 
 use crate::{
     delegates::Consenting,
     error::require,
     extensions::{FirstIds, Rejection},
+    locks::list_first_uses,
     operation_lists::ListContext,
     system_table::DealRole,
     tables::Tables,
@@ -19,6 +20,8 @@ use crate::{
 /// The limit of an account's closed deals for each record that a delegate can cause. The rest of
 /// `MAX_ACCOUNT_DEALS` is reserved for withdrawals under the account's own key.
 const MAX_DELEGATED_CLOSURES: usize = MAX_ACCOUNT_DEALS / 2;
+/// From protocol version 5, the limit of an account's locks for each lock that a delegate signs.
+const MAX_DELEGATED_LOCKS: usize = MAX_ACCOUNT_DEALS / 2;
 
 /// A leg of a deal, with what its authorization and its result need.
 struct PreparedLeg<'a> {
@@ -50,7 +53,8 @@ fn find_first_step(deal: &Deal, account: AccountId) -> Option<usize> {
 impl Tables {
     pub(crate) fn submit_deal(&mut self, signed: &SignedDeal) -> Result<(), Rejection> {
         let open = self.open_deal(signed)?;
-        let max_closures = if open.deal.legs[0].has_acts() {
+        let has_acts = open.deal.legs[0].has_acts();
+        let max_closures = if has_acts {
             self.apply_acts(&open.legs[0])?;
             // One officer's withdrawals cannot use up what the registrar needs.
             MAX_ACCOUNT_DEALS
@@ -62,6 +66,9 @@ impl Tables {
             let account = open.deal.legs[0].account;
             let state = DealState::Committed(account);
             self.close_deal((open.id, open.deal), account, state, max_closures)?;
+            if !has_acts {
+                self.check_table_limits()?;
+            }
         }
         (self.extensions).push_derived_result(LEDGER_ACCOUNT, Cause::Commit(open.id), Vec::new());
         Ok(())
@@ -82,15 +89,30 @@ impl Tables {
         )?;
         let roles = [DealRole::Lock, DealRole::InheritedLock];
         let counts = roles.map(|role| self.extensions.table.iterate_deals(account, role).count());
-        require(
-            counts.iter().sum::<usize>() < MAX_ACCOUNT_DEALS,
+        let (lock_count, rejection) = (
+            counts.iter().sum::<usize>(),
             (step_index, Outcome::QuotaExceeded),
-        )?;
+        );
+        require(lock_count < MAX_ACCOUNT_DEALS, rejection)?;
         // A trial with all signatures assumed, whose changes are reverted in either case.
         let trial = self.apply_atomically(|tables| Err::<(), _>(tables.apply_legs(&open, false)));
         trial.err().transpose()?;
         let keys = self.authorize_account(&open, account)?;
-        self.add_lock((open.id, open.deal), account, keys)
+        let is_delegated = (keys.iter()).any(|key| self.find_delegate(account, key).is_some());
+        require(
+            lock_count < MAX_DELEGATED_LOCKS
+                || !is_delegated
+                || !self.rules.has_version(ProtocolVersion::V5),
+            rejection,
+        )?;
+        let lock = self.create_lock((open.id, &list_first_uses(open.deal)), account, keys)?;
+        let locks = [self.get_locks(open.id), &[lock]].concat();
+        self.extensions.table.store_deal(DealRecord {
+            id: open.id,
+            deadline_ms: open.deal.deadline_ms,
+            state: DealState::Locked(locks),
+        });
+        self.check_table_limits()
     }
 
     /// `key` is the signing key of `signer`, or one of its delegates.
@@ -128,13 +150,19 @@ impl Tables {
             !self.has_lock(id, signer) || is_outdated,
             (step_index, Outcome::Pledged),
         )?;
-        self.end_deal(id);
-        self.close_deal(
-            (id, deal),
-            signer,
-            DealState::Withdrawn(signer),
-            max_closures,
-        )
+        let has_held_receipt =
+            (self.end_deal(id).iter()).any(|lock| !lock.held_receipts.is_empty());
+        let state = DealState::Withdrawn(signer);
+        let result = (self.close_deal((id, deal), signer, state, max_closures))
+            .and_then(|()| self.check_table_limits());
+        // The end of a holder's lock uses the version that a new lock needs, so no block can apply
+        // such a deal, even without its record.
+        let needs_record = !is_outdated && !has_held_receipt;
+        if result.is_err() && !needs_record && self.rules.has_version(ProtocolVersion::V5) {
+            self.extensions.table.take_deal(id);
+            return Ok(());
+        }
+        result
     }
 
     fn open_deal<'a>(&self, signed: &'a SignedDeal) -> Result<OpenDeal<'a>, Rejection> {
@@ -160,12 +188,17 @@ impl Tables {
             is_valid && signatures.is_empty(),
             (0, Outcome::InvalidOperation),
         )?;
+        self.check_open(id, deal)?;
+        Ok(OpenDeal { id, deal, legs })
+    }
+
+    /// Checks that `deal` is within its interval, and neither void nor closed.
+    pub(crate) fn check_open(&self, id: DealId, deal: &Deal) -> Result<(), Rejection> {
         require(
             deal.get_interval().contains(&self.extensions.timestamp_ms) && !self.is_excluded(deal),
             (0, Outcome::VersionConflict),
         )?;
-        self.check_unclosed(id, deal)?;
-        Ok(OpenDeal { id, deal, legs })
+        self.check_unclosed(id, deal)
     }
 
     /// Returns whether `deal` may have committed or ended in blocks that a restart has excluded.
@@ -188,7 +221,7 @@ impl Tables {
     }
 
     /// Returns whether a version or a serial of `deal` is used, so that it can never apply.
-    fn is_outdated(&self, deal: &Deal) -> bool {
+    pub(crate) fn is_outdated(&self, deal: &Deal) -> bool {
         let operations = deal.legs.iter().flat_map(|leg| &leg.operations);
         operations.map(Operation::get_definition).any(|definition| {
             let has_used_version =
@@ -206,7 +239,7 @@ impl Tables {
         })
     }
 
-    fn has_lock(&self, id: DealId, account: AccountId) -> bool {
+    pub(crate) fn has_lock(&self, id: DealId, account: AccountId) -> bool {
         self.get_locks(id)
             .iter()
             .any(|lock| lock.account == account)
@@ -285,16 +318,17 @@ impl Tables {
             [] => Consenting::Parties(open.deal),
             _ => Consenting::Everyone,
         };
+        let (first_uses, mut new_locks) = (list_first_uses(open.deal), Vec::new());
         for &account in &open.deal.locking_accounts {
             if !self.has_lock(open.id, account) {
                 let keys = match needs_signatures {
                     true => self.authorize_account(open, account)?,
                     false => Vec::new(),
                 };
-                self.add_lock((open.id, open.deal), account, keys)?;
+                new_locks.push(self.create_lock((open.id, &first_uses), account, keys)?);
             }
         }
-        let mut locks = self.end_deal(open.id);
+        let mut locks = self.end_locks(open.id, new_locks);
         for prepared in &open.legs {
             let (leg, step_index) = (prepared.leg, prepared.step_index);
             let key = match locks.iter_mut().find(|lock| lock.account == leg.account) {

@@ -49,7 +49,7 @@ impl Execution<'_> {
         let mut requests = batches.iter().flat_map(|batch| {
             std::iter::repeat(batch.get_batch().header.lane).zip(batch.iterate_requests())
         });
-        let mut key_checks = KeyCheckBudget::default();
+        let mut key_checks = KeyCheckBudget::new(&self.tables.rules);
         let mut decoded = Vec::with_capacity(PREFETCH_REQUESTS.min(request_count));
         while outcomes.len() < request_count {
             let group = requests.by_ref().take(PREFETCH_REQUESTS);

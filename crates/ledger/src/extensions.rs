@@ -30,7 +30,6 @@ pub(crate) struct InnerResult {
 
 #[derive(Clone, Copy)]
 pub(crate) struct ExtensionSavepoint {
-    table: usize,
     inner_count: usize,
     inner_bytes: usize,
 }
@@ -113,14 +112,13 @@ impl Extensions {
     #[inline]
     pub(crate) fn create_savepoint(&self) -> ExtensionSavepoint {
         ExtensionSavepoint {
-            table: self.table.create_savepoint(),
             inner_count: self.inner_results.len(),
             inner_bytes: self.inner_bytes,
         }
     }
 
     pub(crate) fn roll_back(&mut self, savepoint: ExtensionSavepoint) {
-        self.table.roll_back(savepoint.table);
+        self.table.roll_back();
         self.inner_results.truncate(savepoint.inner_count);
         self.inner_bytes = savepoint.inner_bytes;
     }

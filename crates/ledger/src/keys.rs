@@ -6,7 +6,7 @@ use std::{
 };
 
 use vidalia_crypto::{derive_test_account_key, is_valid_account_key};
-use vidalia_types::{AccountId, Genesis, OperatorId, Outcome, PublicKey};
+use vidalia_types::{AccountId, Genesis, OperatorId, Outcome, ProtocolVersion, PublicKey, Rules};
 
 use crate::{KeyRole, error::require};
 
@@ -18,6 +18,9 @@ const LISTED_TEST_KEY_COUNT: u32 = 1_024;
 const BLOCK_KEY_CHECKS: usize = 512;
 /// Key checks that a block allows each lane, whatever the other lanes have used.
 const LANE_KEY_CHECKS: usize = 8;
+/// The keys of one rotation. From protocol version 5, a block allows each sender one request with
+/// this many, so others cannot delay a rotation more than they can delay a transfer.
+const SENDER_KEY_CHECKS: usize = 2;
 
 static LISTED_TEST_KEYS: LazyLock<BTreeSet<PublicKey>> = LazyLock::new(|| {
     let accounts = (0..LISTED_TEST_KEY_COUNT).map(AccountId);
@@ -35,10 +38,10 @@ pub(crate) fn check_account_keys(
     key: PublicKey,
     recovery_key: Option<PublicKey>,
 ) -> Result<(), Outcome> {
+    let own_test_key = (genesis.test_state.is_none()).then(|| derive_test_public_key(account));
     let is_test_key =
-        |key| LISTED_TEST_KEYS.contains(&key) || key == derive_test_public_key(account);
-    let is_allowed =
-        |key| is_valid_account_key(&key) && (genesis.test_state.is_some() || !is_test_key(key));
+        |key| own_test_key.is_some_and(|own| key == own || LISTED_TEST_KEYS.contains(&key));
+    let is_allowed = |key| is_valid_account_key(&key) && !is_test_key(key);
     require(
         is_allowed(key) && recovery_key.is_none_or(is_allowed),
         Outcome::InvalidKey,
@@ -49,6 +52,8 @@ pub(crate) fn check_account_keys(
 /// requests. They cost far more per byte than the ordering rate allows for.
 #[derive(Default)]
 pub(crate) struct KeyCheckBudget {
+    /// The keys that the first request of a sender may name, whatever the other senders have used.
+    sender_allowance: usize,
     block_count: usize,
     /// The checks of each lane since `block_count` reached its limit.
     lane_counts: BTreeMap<OperatorId, usize>,
@@ -60,10 +65,19 @@ pub(crate) struct KeyCheckBudget {
 pub(crate) type KeySender = (AccountId, KeyRole);
 
 impl KeyCheckBudget {
+    pub(crate) fn new(rules: &Rules) -> Self {
+        Self {
+            sender_allowance: SENDER_KEY_CHECKS
+                * usize::from(rules.has_version(ProtocolVersion::V5)),
+            ..Self::default()
+        }
+    }
+
     pub(crate) fn has_room(&self, lane: OperatorId, sender: KeySender, key_count: usize) -> bool {
         self.block_count < BLOCK_KEY_CHECKS
             || (!self.charged_senders.contains(&sender)
-                && self.lane_counts.get(&lane).unwrap_or(&0) + key_count <= LANE_KEY_CHECKS)
+                && (key_count <= self.sender_allowance
+                    || self.lane_counts.get(&lane).unwrap_or(&0) + key_count <= LANE_KEY_CHECKS))
     }
 
     pub(crate) fn charge_checks(&mut self, lane: OperatorId, sender: KeySender, key_count: usize) {

@@ -59,6 +59,7 @@ impl Ledger {
             counts,
         } = parts;
         tables.rules = *system.governance.state.get_rules();
+        tables.extensions.timestamp_ms = summary.timestamp_ms;
         tables
             .site_index
             .update(&tables.receipts, &tables.summaries);
@@ -71,7 +72,7 @@ impl Ledger {
             shared: Arc::new(SharedState {
                 context: context.clone(),
                 signer_keys: RwLock::new(SignerKeys::new(
-                    summary.height,
+                    (summary.height, summary.timestamp_ms),
                     tables.accounts.get_records(),
                     system.table.clone(),
                 )),
@@ -100,6 +101,9 @@ impl Ledger {
             .views
             .lock()
             .push(view, ledger.find_overdue_snapshot().is_some());
+        if let Some(checkpoint) = &ledger.origin.checkpoint {
+            ledger.get_reader().record_checkpoint(checkpoint);
+        }
         ledger
     }
 
@@ -114,7 +118,6 @@ impl Ledger {
             sites: tables.sites.get_list().clone(),
             governance: self.system.governance.clone(),
             system_leaves: self.system.hash_leaves(recent.blocks.len()),
-            system_table: self.system.table.clone(),
             counts_commitment: self.system.counts,
             counts: self.counts_view.clone(),
         };
@@ -152,7 +155,7 @@ impl Ledger {
         let view = self.create_view();
         let (tables, mut views) = (self.shared.tables.read(), self.shared.views.lock());
         views.push(view, is_snapshot_due);
-        views.evict_excess_views(&tables.receipts, parameters);
+        views.evict_excess_views(&tables);
         Some(sealed)
     }
 
@@ -205,7 +208,7 @@ impl Ledger {
             results: results.get_head(),
         };
         (self.system).finish_block(block, &record, &mut self.working_governance);
-        (self.shared.signer_keys.write()).apply_changes(block.height, &tables.accounts);
+        (self.shared.signer_keys.write()).apply_changes(block, &tables.accounts);
         tables.receipts.sort_changes();
         self.pending_counts.update(&tables.receipts, savepoint);
         tables.record_changes(block);

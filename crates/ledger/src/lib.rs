@@ -10,6 +10,7 @@
 )]
 
 mod account_keys;
+mod admission;
 mod block_proofs;
 mod changes;
 mod counts;
@@ -46,6 +47,7 @@ mod splits;
 mod state;
 mod system_proofs;
 mod system_table;
+mod table_usage;
 mod tables;
 mod terms;
 mod views;

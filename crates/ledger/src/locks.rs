@@ -12,14 +12,41 @@ use crate::{extensions::Rejection, tables::Tables};
 /// A block ends no further deal after this many expired records and released receipts.
 const MAX_EXPIRY_STEPS: usize = 4_096;
 
+/// The first operation of a deal that names a receipt.
+pub(crate) struct FirstUse {
+    step_index: usize,
+    account: AccountId,
+    target: VersionedReceipt,
+    role: SignerRole,
+}
+
+/// Lists the first use of each receipt, unless `deal` has no locking account.
+pub(crate) fn list_first_uses(deal: &Deal) -> Vec<FirstUse> {
+    if deal.locking_accounts.is_empty() {
+        return Vec::new();
+    }
+    let mut named = BTreeSet::new();
+    Vec::from_iter(deal.iterate_steps().filter_map(|step| {
+        let definition = step.operation?.get_definition();
+        let (target, rule) = definition.target.zip(definition.get_receipt_rule())?;
+        named.insert(target.id).then_some(FirstUse {
+            step_index: step.index,
+            account: step.account,
+            target,
+            role: rule.role,
+        })
+    }))
+}
+
 impl Tables {
-    /// Secures each receipt that a leg of `account` is the first to name, and records the lock.
-    pub(crate) fn add_lock(
+    /// Secures each receipt of deal `id` that a leg of `account` is the first to name. The caller
+    /// stores or releases the lock.
+    pub(crate) fn create_lock(
         &mut self,
-        (id, deal): (DealId, &Deal),
+        (id, first_uses): (DealId, &[FirstUse]),
         account: AccountId,
         leg_keys: Vec<PublicKey>,
-    ) -> Result<(), Rejection> {
+    ) -> Result<DealLock, Rejection> {
         let mut lock = DealLock {
             account,
             leg_keys,
@@ -27,28 +54,15 @@ impl Tables {
             pledged_receipts: Vec::new(),
             is_inherited: false,
         };
-        let (mut named, mut pledges) = (BTreeSet::new(), Vec::new());
-        for step in deal.iterate_steps() {
-            if let Some(definition) = step.operation.map(Operation::get_definition)
-                && let Some((target, rule)) = definition.target.zip(definition.get_receipt_rule())
-                && named.insert(target.id)
-                && step.account == account
-            {
-                let pledge = self.secure_receipt(&mut lock, target, rule.role);
-                pledges.extend(pledge.map_err(|outcome| (step.index, outcome))?);
-            }
+        let mut pledges = Vec::new();
+        for first in first_uses.iter().filter(|first| first.account == account) {
+            let pledge = self.secure_receipt(&mut lock, first.target, first.role);
+            pledges.extend(pledge.map_err(|outcome| (first.step_index, outcome))?);
         }
         if !pledges.is_empty() {
             (self.extensions).push_derived_result(account, Cause::Lock(id), pledges);
         }
-        let mut locks = self.get_locks(id).to_vec();
-        locks.push(lock);
-        self.extensions.table.store_deal(DealRecord {
-            id,
-            deadline_ms: deal.deadline_ms,
-            state: DealState::Locked(locks),
-        });
-        Ok(())
+        Ok(lock)
     }
 
     /// Adds `target` to `lock`, and returns the pledge that this has taken, if any.
@@ -92,14 +106,20 @@ impl Tables {
 
     /// Removes the record of deal `id`, frees the receipts of its locks, and returns those locks.
     pub(crate) fn end_deal(&mut self, id: DealId) -> Vec<DealLock> {
-        let locks = match (self.extensions.table.take_deal(id)).map(|record| record.state) {
+        self.end_locks(id, Vec::new())
+    }
+
+    /// Like `end_deal`, as if the record also had `new_locks`.
+    pub(crate) fn end_locks(&mut self, id: DealId, new_locks: Vec<DealLock>) -> Vec<DealLock> {
+        let mut locks = match (self.extensions.table.take_deal(id)).map(|record| record.state) {
             Some(DealState::Locked(locks)) => locks,
             Some(DealState::Withdrawn(account) | DealState::Committed(account)) => {
                 self.restore_recovery_key(account);
-                return Vec::new();
+                Vec::new()
             }
-            None => return Vec::new(),
+            None => Vec::new(),
         };
+        locks.extend(new_locks);
         let held_receipts = locks.iter().flat_map(|lock| &lock.held_receipts);
         // Only an unverified snapshot, which the root then refutes, can make a release fail.
         let releases = Vec::from_iter(held_receipts.filter_map(|&id| {

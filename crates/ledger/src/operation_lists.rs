@@ -1,7 +1,7 @@
 //! The operations of one authorized request or leg, in order.
 
 use vidalia_types::{
-    Account, AccountId, Cause, DealId, Extension, MAX_REFERENCE_BYTES, Operation, Outcome,
+    Account, AccountId, Cause, Consent, DealId, Extension, MAX_REFERENCE_BYTES, Operation, Outcome,
     PublicKey, ReceiptId, RequestId, VersionedReceipt,
 };
 
@@ -58,13 +58,15 @@ impl Tables {
         operations: &[Operation],
     ) -> Result<PartOperations, Rejection> {
         let (first_receipt, mut parts) = (self.get_next_receipt_id(), PartOperations::default());
+        // No operation depends on its signer's consent, so only the last value is stored.
+        let mut consent = None;
         for (index, operation) in operations.iter().enumerate() {
             let is_owner = *context.key == context.signer.key;
             let result = if let (Operation::After(id), 0, true) = (operation, index, is_owner) {
                 require((context.has_committed)(id), Outcome::VersionConflict)
             } else if is_owner && let Some(extension) = self.extensions.decode_operation(operation)
             {
-                (self.apply_extension(context.signer, extension, first_receipt))
+                (self.apply_extension(context.signer, extension, first_receipt, &mut consent))
                     .map(|deferred| parts.0.extend(deferred.map(|operation| (index, operation))))
             } else {
                 (self.apply_operation(context.signer, context.key, operation)).and_then(|()| {
@@ -72,6 +74,10 @@ impl Tables {
                 })
             };
             result.map_err(|outcome| (index, outcome))?;
+        }
+        if let Some(consent) = consent {
+            (self.extensions.table)
+                .edit_authority(context.signer.id, |record| record.consent = consent);
         }
         Ok(parts)
     }
@@ -82,6 +88,7 @@ impl Tables {
         signer: &Account,
         extension: Extension,
         first_receipt: ReceiptId,
+        consent: &mut Option<Consent>,
     ) -> Result<Option<Operation>, Outcome> {
         let next_receipt = self.get_next_receipt_id();
         let name_part = |index: u16| {
@@ -92,10 +99,7 @@ impl Tables {
         match extension {
             Extension::AddDelegate(delegate) => self.add_delegate(signer, delegate)?,
             Extension::RemoveDelegate(key) => self.remove_delegate(signer.id, key)?,
-            Extension::SetConsent(consent) => {
-                (self.extensions.table)
-                    .edit_authority(signer.id, |record| record.consent = consent);
-            }
+            Extension::SetConsent(new) => *consent = Some(new),
             Extension::Reference(ref text) => {
                 require(text.len() <= MAX_REFERENCE_BYTES, Outcome::InvalidOperation)?;
                 return Ok(Some(extension.to_operation()));

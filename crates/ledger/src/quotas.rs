@@ -8,7 +8,7 @@ use vidalia_types::{
     ProtocolVersion, Receipt, ReceiptStatus, Rules, Site, SiteId, limits::MAX_SITES,
 };
 
-use crate::sites::SiteList;
+use crate::{sites::SiteList, tables::get_receipt_capacity};
 
 /// Multiple of its quota that is reserved for each site, from protocol version 4.
 const RESERVED_TURNOVERS: u64 = 10;
@@ -22,6 +22,16 @@ pub(crate) fn get_lifetime_capacity(rules: &Rules) -> u64 {
         false => 1,
     };
     (rules.parameters.receipt_capacity.saturating_mul(factor)).min(u32::MAX.into())
+}
+
+/// Returns the multiple of its quota that a site must be granted with it. A large `receipt_capacity`
+/// leaves room for fewer than `RESERVED_TURNOVERS`.
+pub(crate) fn get_granted_turnovers(rules: &Rules) -> u64 {
+    match rules.has_version(ProtocolVersion::V5) {
+        true => (get_lifetime_capacity(rules) / get_receipt_capacity(&rules.parameters).max(1))
+            .min(RESERVED_TURNOVERS),
+        false => 1,
+    }
 }
 
 /// The active receipts of one site.

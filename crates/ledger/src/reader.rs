@@ -30,6 +30,11 @@ impl LedgerReader {
         self.shared.views.lock().find_state(checkpoint)
     }
 
+    /// Keeps the views up to that of `checkpoint`, which is signed, until later ones are signed.
+    pub fn record_checkpoint(&self, checkpoint: &Checkpoint) {
+        self.shared.views.lock().record_checkpoint(checkpoint);
+    }
+
     /// Returns the state that `checkpoint` signs.
     pub fn find_summary(
         &self,

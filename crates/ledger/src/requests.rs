@@ -92,6 +92,7 @@ impl Tables {
             return (self.apply_operation(&signer, &key, operation))
                 .map_err(|outcome| (0, outcome));
         }
+        self.extensions.table.begin_request(&self.receipts);
         self.apply_account_request((id, key), operations, None)
     }
 
@@ -152,7 +153,7 @@ impl Tables {
         if operations.iter().any(is_rotation) {
             self.finish_key_change(id);
         }
-        Ok(())
+        self.check_table_limits()
     }
 
     /// Returns the role under which the key checks of a request of account `id` with `key` count.

@@ -1,7 +1,7 @@
 //! The keys of all accounts, which admission and the transport read without waiting for execution.
 
 use vidalia_merkle::{RecordChange, RecordTree};
-use vidalia_types::{AccountId, Height, INHERITED_LOCKS_KEY, PublicKey, SystemKey};
+use vidalia_types::{AccountId, Block, Height, INHERITED_LOCKS_KEY, PublicKey, SystemKey};
 
 use crate::{SigningKeys, records::AccountRecord, system_table::SystemView};
 
@@ -24,11 +24,13 @@ pub(crate) struct SignerKeys {
     pub(crate) signing_keys: SigningKeys,
     recovery_prefixes: Vec<KeyPrefix>,
     pub(crate) system_table: SystemView,
+    /// That of the last block.
+    timestamp_ms: u64,
 }
 
 impl SignerKeys {
     pub(crate) fn new(
-        height: Height,
+        (height, timestamp_ms): (Height, u64),
         accounts: &[AccountRecord],
         system_table: SystemView,
     ) -> Self {
@@ -36,11 +38,13 @@ impl SignerKeys {
             signing_keys: SigningKeys::new(height, accounts.iter().map(get_signing_key).collect()),
             recovery_prefixes: accounts.iter().map(get_recovery_prefix).collect(),
             system_table,
+            timestamp_ms,
         }
     }
 
-    /// Copies the uncommitted changes of `accounts`, which are those of the block at `height`.
-    pub(crate) fn apply_changes(&mut self, height: Height, accounts: &RecordTree<AccountRecord>) {
+    /// Copies the uncommitted changes of `accounts`, which are those of `block`.
+    pub(crate) fn apply_changes(&mut self, block: &Block, accounts: &RecordTree<AccountRecord>) {
+        self.timestamp_ms = block.timestamp_ms;
         let records = accounts.get_records();
         (self.recovery_prefixes).resize(records.len(), Default::default());
         let changed_keys =
@@ -50,7 +54,7 @@ impl SignerKeys {
                     self.recovery_prefixes[index] = get_recovery_prefix(current);
                     (AccountId(index as u32), get_signing_key(current))
                 });
-        (self.signing_keys).record_block(height, records.len(), changed_keys);
+        (self.signing_keys).record_block(block.height, records.len(), changed_keys);
     }
 
     pub(crate) fn find_role(&self, account: AccountId, key: &PublicKey) -> Option<KeyRole> {
@@ -67,7 +71,9 @@ impl SignerKeys {
         let authority = record.as_authority()?;
         match authority.inherited_locks {
             Some(locks) if locks.recovery_key == Some(*key) => Some(KeyRole::Recovery),
-            _ => authority.find_delegate(key).map(|_| KeyRole::Delegate),
+            _ => (authority.find_delegate(key))
+                .filter(|state| !state.is_expired(self.timestamp_ms))
+                .map(|_| KeyRole::Delegate),
         }
     }
 }

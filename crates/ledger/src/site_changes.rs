@@ -9,13 +9,13 @@ use vidalia_types::{
 
 use crate::{
     error::require,
-    quotas::get_lifetime_capacity,
+    quotas::{get_granted_turnovers, get_lifetime_capacity},
     tables::{Tables, get_account_capacity, get_receipt_capacity},
 };
 
 impl Tables {
-    /// Checks that the quotas, or the receipts of a site that has more, stay within the registry's
-    /// capacity if `site` has `limits` and `receipt_count`.
+    /// Checks that the quotas and their turnovers, or the receipts of a site that has more, stay within
+    /// the registry's capacity if `site` has `limits` and `receipt_count`.
     fn check_capacity(
         &self,
         site: SiteId,
@@ -27,14 +27,21 @@ impl Tables {
             .map(|other| (other.limits, other.receipt_count))
             .chain([(limits, receipt_count)]);
         let (mut receipt_quota, mut receipt_count, mut account_quota) = (0u64, 0u64, 0u32);
+        let turnovers = get_granted_turnovers(&self.rules);
         for (limits, count) in sites {
             receipt_quota = receipt_quota.saturating_add(limits.receipt_quota);
-            receipt_count = receipt_count.saturating_add(limits.receipt_quota.max(count));
+            receipt_count = receipt_count
+                .saturating_add(limits.receipt_quota.saturating_mul(turnovers).max(count));
             account_quota = account_quota.saturating_add(limits.account_quota);
         }
+        // Protocol version 4 may have granted more, and such a registry can still change other limits.
+        let granted_count = match self.rules.has_version(ProtocolVersion::V5) {
+            true => self.sites.get_list().quota_sums.sum_limits(turnovers),
+            false => 0,
+        };
         require(
             receipt_quota <= get_receipt_capacity(&self.rules.parameters)
-                && receipt_count <= get_lifetime_capacity(&self.rules)
+                && receipt_count <= get_lifetime_capacity(&self.rules).max(granted_count)
                 && account_quota <= get_account_capacity(&self.rules.parameters),
             Outcome::CapacityExceeded,
         )

@@ -15,7 +15,8 @@ impl LedgerReader {
         key: SystemKey,
     ) -> LedgerResult<SystemProof> {
         let view = self.shared.views.lock().find_state(checkpoint)?;
-        let proved = (view.system_table.get_head()).zip(view.system_table.prove_key(key));
+        let table = self.shared.views.lock().find_system_table(checkpoint)?;
+        let proved = table.get_head().zip(table.prove_key(key));
         let inclusion = proved.map(|(table, (index, leaf, path))| {
             let mut table_path = Vec::new();
             append_path(

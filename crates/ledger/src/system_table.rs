@@ -16,6 +16,14 @@ use vidalia_types::{
     SystemKey, SystemLeaf, SystemRecord, TreeHead, encode, hash_leaf,
 };
 
+use crate::{
+    records::ReceiptTree,
+    table_usage::{TableUsage, UsageChange},
+};
+
+/// The nodes of a view's trees that one changed key replaces, if many keys change.
+const PATH_BYTES: u64 = 2_048;
+
 /// A `SystemLeaf` that shares its record. Both have the same encoding.
 type SharedLeaf = (Arc<SystemRecord>, SystemKey);
 
@@ -24,6 +32,8 @@ type SharedLeaf = (Arc<SystemRecord>, SystemKey);
 pub(crate) struct SystemView {
     tree: PersistentTree<SharedLeaf>,
     indexes: RedBlackTreeMapSync<SystemKey, usize>,
+    /// An estimate of the memory that all commits have replaced. An earlier view keeps the difference.
+    pub(crate) replaced_bytes: u64,
 }
 
 fn encode_leaf((record, next_key): &SharedLeaf) -> Vec<u8> {
@@ -214,24 +224,35 @@ fn locate_bit(account: AccountId) -> (usize, u64) {
 pub(crate) struct SystemTable {
     records: BTreeMap<SystemKey, Arc<SystemRecord>>,
     indexes: Indexes,
-    /// The previous record of each uncommitted change, in order.
-    journal: Vec<(SystemKey, Option<Arc<SystemRecord>>)>,
+    /// The record that each key had before the current request changed it.
+    journal: BTreeMap<SystemKey, Option<Arc<SystemRecord>>>,
+    /// The keys that earlier requests have changed since the last commit.
+    changed_keys: BTreeSet<SystemKey>,
+    /// Without the changes in `journal`.
+    usage: TableUsage,
     committed: SystemView,
 }
 
 impl SystemTable {
     /// Returns the table with `leaves`, if they have `head`.
-    pub(crate) fn from_leaves(leaves: Vec<SystemLeaf>, head: Option<TreeHead>) -> Option<Self> {
+    pub(crate) fn from_leaves(
+        leaves: Vec<SystemLeaf>,
+        head: Option<TreeHead>,
+        receipts: &ReceiptTree,
+    ) -> Option<Self> {
         let leaves = (leaves.into_iter()).map(|leaf| (Arc::new(leaf.record), leaf.next_key));
         let mut table = Self::default();
         table.committed.tree =
             PersistentTree::from_iter(leaves.map(|leaf| (hash_leaf(&encode_leaf(&leaf)), leaf)));
         (table.committed.get_head() == head).then_some(())?;
+        let mut change = UsageChange::default();
         for index in 0..table.committed.tree.get_size() {
             let record = table.committed.get_leaf(index).0.clone();
+            change.add_record(&record, receipts, 1);
             table.committed.indexes.insert_mut(record.get_key(), index);
             table.replace_record(record.get_key(), Some(record));
         }
+        table.usage.apply_change(&change);
         Some(table)
     }
 
@@ -352,7 +373,7 @@ impl SystemTable {
 
     fn set_record(&mut self, key: SystemKey, record: Option<SystemRecord>) {
         let previous = self.replace_record(key, record.map(Arc::new));
-        self.journal.push((key, previous));
+        self.journal.entry(key).or_insert(previous);
     }
 
     fn replace_record(
@@ -369,23 +390,53 @@ impl SystemTable {
         previous
     }
 
-    #[inline]
-    pub(crate) fn create_savepoint(&self) -> usize {
-        self.journal.len()
+    pub(crate) fn get_usage(&self) -> &TableUsage {
+        &self.usage
     }
 
-    pub(crate) fn roll_back(&mut self, savepoint: usize) {
-        for (key, previous) in self.journal.split_off(savepoint).into_iter().rev() {
+    /// Returns how the changes since `begin_request` change `get_usage`.
+    pub(crate) fn compute_usage_change(&self, receipts: &ReceiptTree) -> UsageChange {
+        let mut change = UsageChange::default();
+        for (key, previous) in &self.journal {
+            for (record, sign) in [(previous.as_ref(), -1), (self.records.get(key), 1)] {
+                record.inspect(|record| change.add_record(record, receipts, sign));
+            }
+        }
+        change
+    }
+
+    /// Makes the earlier changes final.
+    #[inline]
+    pub(crate) fn begin_request(&mut self, receipts: &ReceiptTree) {
+        if !self.journal.is_empty() {
+            let change = self.compute_usage_change(receipts);
+            self.usage.apply_change(&change);
+            (self.changed_keys).extend(std::mem::take(&mut self.journal).into_keys());
+        }
+    }
+
+    /// Reverts the changes since `begin_request`.
+    pub(crate) fn roll_back(&mut self) {
+        let journal = std::mem::take(&mut self.journal);
+        // A receipt may have moved between the locks of two records, which share an index.
+        (journal.keys()).for_each(|key| drop(self.replace_record(*key, None)));
+        for (key, previous) in journal {
             self.replace_record(key, previous);
         }
     }
 
-    pub(crate) fn commit(&mut self) {
-        for key in BTreeSet::from_iter(self.journal.drain(..).map(|(key, _)| key)) {
+    pub(crate) fn commit(&mut self, receipts: &ReceiptTree) {
+        self.begin_request(receipts);
+        let mut replaced = UsageChange::default();
+        self.committed.replaced_bytes += PATH_BYTES * self.changed_keys.len() as u64;
+        for key in std::mem::take(&mut self.changed_keys) {
+            (self.committed.find_record(key))
+                .inspect(|record| replaced.add_record(record, receipts, 1));
             match self.records.get(&key) {
                 Some(record) => self.committed.store_record(key, record.clone()),
                 None => self.committed.remove_record(key),
             }
         }
+        self.committed.replaced_bytes += replaced.sum_bytes();
     }
 }

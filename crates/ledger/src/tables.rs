@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use vidalia_merkle::{LogTree, RecordTree, hash_leaves, join_tasks};
 use vidalia_types::{
-    Account, AccountId, Genesis, LEDGER_ACCOUNT, Outcome, Parameters, PublicKey, Receipt,
-    ReceiptId, Rules, Site, SiteId, Terms, encode, limits::MAX_SITES,
+    Account, AccountId, Genesis, LEDGER_ACCOUNT, Outcome, Parameters, ProtocolVersion, PublicKey,
+    Receipt, ReceiptId, Rules, Site, SiteId, Terms, encode, limits::MAX_SITES,
 };
 
 use crate::{
     changes::ChangeLog,
     error::require,
-    extensions::Extensions,
+    extensions::{Extensions, Rejection},
     keys::check_account_keys,
     queries::{Holdings, RecentChanges, SiteIndex},
     quotas::{ActiveIndex, is_within_lifetime_limit},
@@ -178,9 +178,21 @@ impl Tables {
         self.sites.begin_request();
         self.splits.begin_request();
         self.active.begin_request();
+        self.extensions.table.begin_request(&self.receipts);
     }
 
-    /// Runs `apply`, and reverts its changes if it fails.
+    /// Checks what the current request has added to the system table.
+    pub(crate) fn check_table_limits(&self) -> Result<(), Rejection> {
+        let table = &self.extensions.table;
+        let change = table.compute_usage_change(&self.receipts);
+        require(
+            !self.rules.has_version(ProtocolVersion::V5)
+                || table.get_usage().has_room(&change, &self.rules.parameters),
+            (0, Outcome::QuotaExceeded),
+        )
+    }
+
+    /// Runs `apply`, and reverts its changes if it fails. A nested call must precede all changes.
     #[inline]
     pub(crate) fn apply_atomically<E>(
         &mut self,
@@ -223,7 +235,7 @@ impl Tables {
         self.accounts.release_savepoints();
         self.begin_request();
         self.sites.commit();
-        self.extensions.table.commit();
+        self.extensions.table.commit(&self.receipts);
         self.terms
             .append(&hash_leaves(self.new_terms.iter().map(encode)));
         std::mem::take(&mut self.new_terms)

@@ -149,10 +149,12 @@ impl<'a> Loader<'a> {
             &governance.get_rules().parameters,
         )?;
         let leaves = (self.file).read_section(manifest, Section::SystemTable, decode_values)?;
-        tables.extensions.table = SystemTable::from_leaves(leaves, manifest.get_system_head())
-            .ok_or(LedgerError::InvalidSnapshot {
-                part: "the system table",
-            })?;
+        tables.extensions.table =
+            SystemTable::from_leaves(leaves, manifest.get_system_head(), &tables.receipts).ok_or(
+                LedgerError::InvalidSnapshot {
+                    part: "the system table",
+                },
+            )?;
         let (earlier_blocks, blocks) = manifest.build_block_frontiers()?;
         let system = SystemState {
             registry_id: manifest.summary.registry_id,

@@ -255,11 +255,11 @@ fn build_manifest(
             .copy_nodes(Section::Receipts.get_chunk_level()),
         terms_roots,
         counts: view.system.counts,
-        system_table: (state.system_table.get_head()).map(|head| {
+        system_table: (view.system.table.get_head()).map(|head| {
             (
                 head,
-                state
-                    .system_table
+                view.system
+                    .table
                     .copy_nodes(Section::SystemTable.get_chunk_level()),
             )
         }),
@@ -277,7 +277,7 @@ fn encode_chunk(
     let bytes = match id.section {
         Section::Governance => encode(&governance_leaves[range]),
         Section::Sites => encode(&Vec::from_iter(state.sites.sites[range].iter().map(encode))),
-        Section::SystemTable => encode(&state.system_table.encode_leaves(range)),
+        Section::SystemTable => encode(&view.system.table.encode_leaves(range)),
         Section::Accounts => {
             let records = (shared.tables.read().accounts).copy_records(&state.accounts, range);
             records.as_bytes().to_vec()

@@ -89,7 +89,11 @@ fn match_the_model_on_deals_delegates_and_consent() {
                     .into_iter()
                     .flatten()
                 {
-                    assert_eq!(find_role(state.delegate.key), Some(KeyRole::Delegate));
+                    let is_current = !state.is_expired(harness.ledger.get_summary().timestamp_ms);
+                    assert_eq!(
+                        find_role(state.delegate.key),
+                        is_current.then_some(KeyRole::Delegate)
+                    );
                 }
             }
             if index >= 45 {

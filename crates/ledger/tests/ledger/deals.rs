@@ -69,16 +69,16 @@ impl Harness {
         self.submit_extension(7, Extension::SubmitDeal(signed.clone()))
     }
 
-    fn lock_deal(&mut self, deal: &Deal, account: u32) -> (u8, Outcome) {
+    pub fn lock_deal(&mut self, deal: &Deal, account: u32) -> (u8, Outcome) {
         let lock = Extension::LockDeal(self.sign_deal(deal, &[account]), AccountId(account));
         self.submit_extension(account, lock)
     }
 
-    fn withdraw_deal(&mut self, deal: &Deal, account: u32) -> (u8, Outcome) {
+    pub fn withdraw_deal(&mut self, deal: &Deal, account: u32) -> (u8, Outcome) {
         self.submit_extension(account, Extension::WithdrawDeal(deal.clone()))
     }
 
-    fn add_confirming_delegate(&mut self, account: u32, key: PublicKey, approvals: u8) {
+    pub fn add_confirming_delegate(&mut self, account: u32, key: PublicKey, approvals: u8) {
         let addition = Extension::AddDelegate(Delegate {
             key,
             operations: vec![Permission::Confirm],
@@ -94,7 +94,7 @@ impl Harness {
         (receipt.holder.0, receipt.pledgee.map(|pledgee| pledgee.0))
     }
 
-    fn draft_swap(&mut self) -> Deal {
+    pub fn draft_swap(&mut self) -> Deal {
         let (first, second) = ([build_transfer(1, 0, 2)], [build_transfer(2, 0, 1)]);
         self.draft_deal(&[], &[(1, &first), (2, &second)])
     }
@@ -434,6 +434,31 @@ fn reserve_withdrawals_for_the_key_of_the_account() {
 }
 
 #[test]
+fn reserve_locks_for_the_key_of_the_account_from_protocol_version_5() {
+    for (version, lock_count, expected) in [
+        (ProtocolVersion::V4, 1_024, (1, QuotaExceeded)),
+        (ProtocolVersion::V5, 512, (0, Committed)),
+    ] {
+        let genesis = build_test_genesis(8, 8, 30).with_protocol_version(version);
+        let (mut harness, key) = (Harness::from_genesis(genesis), create_key(1));
+        harness.add_confirming_delegate(1, key, 1);
+        let reference = [Extension::Reference(String::new()).to_operation()];
+        let requests = Vec::from_iter((0..MAX_ACCOUNT_DEALS).map(|_| {
+            let deal = harness.draft_deal(&[1], &[(1, &reference)]);
+            let lock =
+                Extension::LockDeal(harness.sign_with_keys(&deal, &[(0, key)]), AccountId(1));
+            encode_request(&key, &harness.build_body(1, vec![lock.to_operation()]))
+        }));
+        let outcomes = harness.execute_block(&requests).outcomes;
+        let mut expected_outcomes = vec![Some(Committed); lock_count];
+        expected_outcomes.resize(MAX_ACCOUNT_DEALS, Some(QuotaExceeded));
+        assert!(outcomes == expected_outcomes, "version {version}");
+        let sale = harness.draft_deal(&[1], &[(1, &[build_transfer(1, 2, 2)]), (3, &[])]);
+        assert_eq!(harness.lock_deal(&sale, 1), expected);
+    }
+}
+
+#[test]
 fn show_no_true_pair_of_keys_while_a_former_owner_occupies_the_withdrawals() {
     for (count, expected) in [(256, None), (257, Some(INHERITED_LOCKS_KEY))] {
         let mut harness = Harness::new(8);
@@ -472,6 +497,45 @@ fn keep_the_inner_requests_of_a_block_within_1_mib() {
         record.outcomes[28..30],
         [Some(Committed), Some(QuotaExceeded)]
     );
+}
+
+#[test]
+#[should_panic(expected = "known issue: others can fill the inner requests of a block")]
+fn commit_a_locked_deal_after_others_have_filled_the_inner_requests() {
+    let mut harness = Harness::new(8);
+    let sale = harness.lock_sale();
+    let mut requests = Vec::from_iter((0..4_000).map(|version| {
+        let deal = harness.draft_deal(&[], &[(4, &[build_transfer(4, version, 4)]), (5, &[])]);
+        let submission = Extension::SubmitDeal(harness.sign_deal(&deal, &[4, 5]));
+        harness.build_request(4, vec![submission.to_operation()])
+    }));
+    let submission = Extension::SubmitDeal(harness.sign_deal(&sale, &[3]));
+    requests.push(harness.build_request(3, vec![submission.to_operation()]));
+    let outcomes = harness.execute_block(&requests).outcomes;
+    assert_eq!(outcomes[0], Some(Committed));
+    assert!(
+        outcomes.last() != Some(&Some(QuotaExceeded)),
+        "known issue: others can fill the inner requests of a block"
+    );
+    assert_eq!(outcomes.last(), Some(&Some(Committed)));
+}
+
+#[test]
+fn give_no_role_to_the_key_of_an_expired_delegate() {
+    let (mut harness, key) = (Harness::new(8), create_key(1));
+    let addition = Extension::AddDelegate(Delegate {
+        key,
+        operations: vec![Permission::Confirm],
+        approvals: 1,
+        max_daily_grams: None,
+        expires_at_ms: Some(harness.now_ms + 1),
+    });
+    assert_eq!(harness.submit_extension(1, addition), (0, Committed));
+    let has_role = |harness: &Harness| harness.reader.find_key_role(AccountId(1), &key).is_some();
+    assert!(has_role(&harness));
+    harness.execute_block(&[]);
+    harness.write_snapshot();
+    assert!(!has_role(&harness) && !has_role(&harness.restart()));
 }
 
 #[test]

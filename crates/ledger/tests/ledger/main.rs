@@ -1,5 +1,6 @@
 //! Tests of the ledger through its public interface.
 
+mod admission;
 mod blocks;
 mod counts;
 mod deal_fuzz;
@@ -24,6 +25,7 @@ mod retired;
 mod snapshots;
 mod splits;
 mod sync;
+mod table_limits;
 mod versions;
 mod window;
 mod workload;

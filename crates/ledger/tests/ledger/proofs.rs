@@ -192,3 +192,29 @@ fn evict_oldest_views_when_requests_change_many_receipts() {
     let evicted = harness.reader.prove_receipt(&checkpoints[1], ReceiptId(0));
     assert!(matches!(evicted, Err(LedgerError::ViewUnavailable(_))));
 }
+
+#[test]
+fn prove_against_the_last_checkpoints_while_later_periods_are_unsigned() {
+    let mut harness = Harness::new(8);
+    let end_periods = |harness: &mut Harness, count: u64| {
+        Vec::from_iter((0..count).map(|_| {
+            let version = harness.get_receipt(0).version;
+            harness.expect_outcome(0, build_transfer(0, version, 0), Outcome::Committed);
+            harness.end_period()
+        }))
+    };
+    let signed = end_periods(&mut harness, PROOF_PERIOD_COUNT);
+    (signed.iter()).for_each(|checkpoint| harness.reader.record_checkpoint(checkpoint));
+    let unsigned = end_periods(&mut harness, 100);
+    for (checkpoint, version) in signed.iter().zip(1..) {
+        assert_eq!(
+            harness.prove_receipt(checkpoint, 0).receipt.version,
+            version
+        );
+    }
+    assert!(harness.reader.find_summary(&unsigned[50]).is_err());
+    harness.prove_receipt(&unsigned[68], 0);
+    harness.reader.record_checkpoint(&unsigned[99]);
+    end_periods(&mut harness, 1);
+    assert!(harness.reader.find_summary(&signed[31]).is_err());
+}

@@ -222,6 +222,24 @@ fn grant_quota_that_only_retired_receipts_occupied_from_version_4() {
 }
 
 #[test]
+fn grant_no_quota_from_the_reserved_turnovers_of_others_from_version_5() {
+    let mut harness = start_site_from(build_genesis(ProtocolVersion::V5, 10), 2, &[]);
+    assert_eq!(add_site(&mut harness, 1), Committed);
+    let counts = [(); 85].map(|()| run_harvest(&mut harness));
+    assert_eq!(counts, [2; 85]);
+    assert_eq!(add_site(&mut harness, 3), CapacityExceeded);
+    assert_eq!(add_site(&mut harness, 2), Committed);
+    let limits = [1, 2].map(|id| {
+        harness
+            .reader
+            .get_site_quota(SiteId(id))
+            .unwrap()
+            .lifetime_limit
+    });
+    assert_eq!(limits, [10, 20]);
+}
+
+#[test]
 fn issue_for_ten_harvests_after_an_upgrade_at_the_lifetime_limit() {
     let mut harness = start_site_from(build_genesis(ProtocolVersion::V3, 5), 5, &[]);
     assert_eq!(exhaust_lifetime_limit(&mut harness), 5);

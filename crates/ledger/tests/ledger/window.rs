@@ -278,17 +278,19 @@ fn execute_requests_while_leader_adds_largest_batch_to_every_block() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: many accounts can delay a key rotation")]
 fn execute_other_rotation_after_flood_from_many_accounts() {
-    let mut harness = Harness::from_genesis(build_test_genesis(0, 300, 0));
-    let (key, recovery_key) = (create_key(1), Some(create_key(2)));
-    let rotation = Operation::RotateKey { key, recovery_key };
-    let build_request = |signer| harness.build_request(signer, vec![rotation.clone()]);
-    let requests = Vec::from_iter((1..300).map(build_request));
-    let outcomes = harness.execute_block(&requests).outcomes;
-    assert_eq!(outcomes[0], Some(Committed));
-    assert!(
-        outcomes.last() == Some(&Some(Committed)),
-        "known issue: many accounts can delay a key rotation"
-    );
+    for (version, expected) in [
+        (ProtocolVersion::V4, None),
+        (ProtocolVersion::V5, Some(Committed)),
+    ] {
+        let genesis = build_test_genesis(0, 300, 0).with_protocol_version(version);
+        let mut harness = Harness::from_genesis(genesis);
+        let (key, recovery_key) = (create_key(1), Some(create_key(2)));
+        let rotation = Operation::RotateKey { key, recovery_key };
+        let build_request = |signer| harness.build_request(signer, vec![rotation.clone()]);
+        let requests = Vec::from_iter((1..300).map(build_request));
+        let outcomes = harness.execute_block(&requests).outcomes;
+        assert_eq!(outcomes[0], Some(Committed));
+        assert_eq!(outcomes.last(), Some(&expected));
+    }
 }

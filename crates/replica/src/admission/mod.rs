@@ -18,9 +18,9 @@ use vidalia_crypto::{SignatureBatch, SigningKey, sign_request, verify_signature}
 use vidalia_governance::Governance;
 use vidalia_ledger::{KeyRole, LedgerReader};
 use vidalia_types::{
-    Extension, Nonce, Now, Operation, OperatorId, Outcome, ParsedBatch, PublicKey,
-    REQUEST_NAMESPACE, RawRequest, RegistryId, RequestBody, RequestId, Signature, Signer, decode,
-    hash_value,
+    AccountId, Extension, LEDGER_ACCOUNT, Nonce, Now, Operation, OperatorId, Outcome, ParsedBatch,
+    ProtocolVersion, PublicKey, REQUEST_NAMESPACE, RawRequest, RegistryId, RequestBody, RequestId,
+    Signature, SignedDeal, Signer, decode, hash_value,
     limits::{FORMAT_VERSION, MAX_EXPIRY_MS},
 };
 use vidalia_verify::build_nonce_body;
@@ -71,7 +71,51 @@ pub(crate) struct Admission {
 pub(crate) trait ExecutedState {
     fn has_result(&self, id: &RequestId) -> bool;
     fn identify_sender(&self, signer: Signer, key: &PublicKey) -> Sender;
+    /// See `LedgerReader::is_authorized_deal`.
+    fn is_authorized_deal(&self, registry_id: &RegistryId, deal: &KeylessDeal) -> bool;
+    /// See `LedgerReader::has_table_room`.
+    fn has_table_room(&self, signer: AccountId, operations: &[Operation]) -> bool;
     fn check_capability(&self, capability: Capability) -> Result<(), Restriction>;
+}
+
+/// A submission or a lock whose signer is `LEDGER_ACCOUNT`, so that any key may sign it.
+pub(crate) struct KeylessDeal {
+    signed: SignedDeal,
+    locking_account: Option<AccountId>,
+    /// The locking account, or else that of the first leg. The request counts against it.
+    party: AccountId,
+}
+
+impl KeylessDeal {
+    fn from_operations(operations: &[Operation]) -> Option<Self> {
+        let [operation] = operations else {
+            return None;
+        };
+        let (signed, locking_account) = match Extension::from_operation(operation)? {
+            Extension::SubmitDeal(signed) => (signed, None),
+            Extension::LockDeal(signed, account) => (signed, Some(account)),
+            _ => return None,
+        };
+        Some(Self {
+            party: locking_account.unwrap_or(signed.deal.legs.first()?.account),
+            signed,
+            locking_account,
+        })
+    }
+}
+
+/// Returns the sender that bears the debt and the volume of the request with `body`, whatever its key.
+fn find_debtor(body: &[u8]) -> Option<Sender> {
+    // These are the first fields of a `RequestBody`.
+    let (_, signer) = <(u8, Signer)>::deserialize(&mut &*body).ok()?;
+    Some(match signer {
+        Signer::Account(LEDGER_ACCOUNT) => {
+            let operations = decode::<RequestBody>(body).ok()?.operations;
+            Sender::Keyless(KeylessDeal::from_operations(&operations)?.party)
+        }
+        Signer::Account(id) => Sender::Account(id, KeyRole::Signing),
+        Signer::Operator(id) => Sender::Operator(id),
+    })
 }
 
 /// `ledger` and `governance` are absent until the operator has loaded them.
@@ -101,6 +145,20 @@ impl ExecutedState for PublishedState {
                 .map(|_| Sender::Operator(id)),
         };
         sender.unwrap_or(Sender::Unknown)
+    }
+
+    fn is_authorized_deal(&self, registry_id: &RegistryId, deal: &KeylessDeal) -> bool {
+        (self.ledger.as_ref()).is_some_and(|ledger| {
+            ledger.is_authorized_deal(registry_id, &deal.signed, deal.locking_account)
+        })
+    }
+
+    fn has_table_room(&self, signer: AccountId, operations: &[Operation]) -> bool {
+        // From version 5, execution rejects such a request.
+        let is_unlimited = (self.governance.as_ref())
+            .is_some_and(|governance| !governance.get_rules().has_version(ProtocolVersion::V5));
+        (self.ledger.as_ref().filter(|_| is_unlimited))
+            .is_none_or(|ledger| ledger.has_table_room(signer, operations))
     }
 }
 
@@ -218,12 +276,15 @@ impl Admission {
             let batch_outcomes = batch_outcomes.expect("each request has an entry");
             let is_own = batch.get_batch().header.lane == own_lane;
             for ((id, request), outcome) in batch.iterate_requests().zip(batch_outcomes) {
-                // These are the first fields of a `RequestBody`.
-                let Ok((_, signer)) = <(u8, Signer)>::deserialize(&mut request.get_body()) else {
+                let Some(signer) = find_debtor(request.get_body()) else {
                     continue;
                 };
                 let byte_count = compute_entry_bytes(&request);
-                if let (Signer::Account(account), Some(Outcome::Committed)) = (signer, outcome) {
+                if let (
+                    Sender::Account(account, _) | Sender::Keyless(account),
+                    Some(Outcome::Committed),
+                ) = (signer, outcome)
+                {
                     committed.push((account, byte_count));
                 }
                 // Execution rejects each nonce request, and their rate has its own bound.
@@ -363,10 +424,20 @@ impl Admission {
             Sender::Account(id, KeyRole::Signing) if is_revocation(&operations) => {
                 Sender::Revocation(id)
             }
+            Sender::Unknown if signer == Signer::Account(LEDGER_ACCOUNT) => {
+                (KeylessDeal::from_operations(&operations))
+                    .filter(|deal| state.is_authorized_deal(&self.registry_id, deal))
+                    .map_or(Sender::Unknown, |deal| Sender::Keyless(deal.party))
+            }
             sender => sender,
         };
         let charge = (sender, compute_entry_bytes(&request));
         (self.quotas.lock()).check_sender(charge, *free_bytes, self.get_capacity())?;
+        if let Signer::Account(id) = signer
+            && !state.has_table_room(id, &operations)
+        {
+            return Err(Refusal::SystemTableFull);
+        }
         *free_bytes = free_bytes.saturating_sub(charge.1);
         Ok(Candidate {
             id,

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use vidalia_ledger::KeyRole;
-use vidalia_types::{AccountId, OperatorId, Signer, TokenBucket};
+use vidalia_types::{AccountId, OperatorId, TokenBucket};
 
 use super::{Refusal, volumes::Volumes};
 
@@ -37,6 +37,9 @@ pub(crate) enum Sender {
     Account(AccountId, KeyRole),
     /// The signing key in a removal of a delegate, which that delegate must not be able to delay.
     Revocation(AccountId),
+    /// Anyone, with a submission or a lock that this party and all others have authorized. It has
+    /// its own debt, so that a holder of the signed deal cannot delay the account's requests.
+    Keyless(AccountId),
     Operator(OperatorId),
     /// The key is not a current key of the signer that the request names.
     Unknown,
@@ -115,7 +118,7 @@ impl Quotas {
     ) -> Result<(), Refusal> {
         let recent_bytes = self.recent_bytes.get(&sender).copied().unwrap_or(0);
         let signer = match sender {
-            Sender::Unknown if !self.unknown_keys.try_take(self.now_ms, 0) => {
+            Sender::Unknown if !self.has_unknown_key_room(byte_count) => {
                 return Err(Refusal::UnknownKeyRate);
             }
             Sender::Unknown => None,
@@ -127,6 +130,10 @@ impl Quotas {
             Sender::Account(id, _) | Sender::Revocation(id) => {
                 self.volumes.check_account(id)?;
                 Some(Sender::Account(id, KeyRole::Signing))
+            }
+            Sender::Keyless(id) => {
+                self.volumes.check_account(id)?;
+                Some(sender)
             }
             Sender::Operator(_) => Some(sender),
         };
@@ -149,6 +156,12 @@ impl Quotas {
         }
     }
 
+    /// A request may overdraw the rate by at most one second, so that it delays no other for long.
+    fn has_unknown_key_room(&mut self, byte_count: usize) -> bool {
+        self.unknown_keys.try_take(self.now_ms, 0)
+            && byte_count <= self.unknown_keys.get_balance() + UNKNOWN_KEY_BYTES_PER_SECOND as usize
+    }
+
     pub fn charge_sender(&mut self, (sender, byte_count): (Sender, usize)) {
         *self.recent_bytes.entry(sender).or_default() += byte_count as u64;
         if sender == Sender::Unknown {
@@ -156,12 +169,8 @@ impl Quotas {
         }
     }
 
-    /// Records the execution of `byte_count` bytes of `signer` from the own lane.
-    pub fn record_outcome(&mut self, signer: Signer, byte_count: usize, has_succeeded: bool) {
-        let signer = match signer {
-            Signer::Account(id) => Sender::Account(id, KeyRole::Signing),
-            Signer::Operator(id) => Sender::Operator(id),
-        };
+    /// Records the execution of `byte_count` bytes from the own lane, whose debt `signer` bears.
+    pub fn record_outcome(&mut self, signer: Sender, byte_count: usize, has_succeeded: bool) {
         if !has_succeeded {
             *self.debt_bytes.entry(signer).or_default() += byte_count as u64;
         } else if let Some(debt_bytes) = self.debt_bytes.get_mut(&signer) {

@@ -55,6 +55,10 @@ pub enum Refusal {
         bytes_per_second: u64,
         burst_bytes: u64,
     },
+    #[error(
+        "the registry has no room for further locks, withdrawals or delegates of this account until others end"
+    )]
+    SystemTableFull,
     #[error(transparent)]
     NotReady(#[from] Restriction),
 }
@@ -74,6 +78,7 @@ impl Refusal {
             | Self::LaneClosed(_)
             | Self::UnknownKeyRate
             | Self::SignerRate
+            | Self::SystemTableFull
             | Self::AccountVolume { .. }
             | Self::RejectedRequests { .. } => ErrorCode::Overloaded,
             Self::NotReady(_) => ErrorCode::NotReady,

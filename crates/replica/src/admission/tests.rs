@@ -9,6 +9,8 @@ use super::{
 };
 
 const ACCOUNT_COUNT: u32 = 100_000;
+/// The system table has no room for this account.
+const FULL_ACCOUNT: AccountId = AccountId(ACCOUNT_COUNT - 1);
 /// The default backlog of a lane among 100, and its equal share of the ordering rate in a second.
 const LANE_CAPACITY: usize = 1_000;
 
@@ -30,6 +32,14 @@ impl<F: Fn()> ExecutedState for TestState<F> {
             Signer::Account(id) if id.0 < ACCOUNT_COUNT => Sender::Account(id, KeyRole::Signing),
             _ => Sender::Unknown,
         }
+    }
+
+    fn is_authorized_deal(&self, _: &RegistryId, deal: &KeylessDeal) -> bool {
+        deal.party.0 < ACCOUNT_COUNT
+    }
+
+    fn has_table_room(&self, signer: AccountId, _: &[Operation]) -> bool {
+        signer != FULL_ACCOUNT
     }
 }
 
@@ -230,10 +240,24 @@ fn execute_requests(
     outcomes: &[Option<Outcome>],
     has_committed: bool,
 ) {
-    let (mut payload, request) = (Vec::new(), build_request(0));
+    execute_copies(
+        admission,
+        (lane, &build_request(0)),
+        outcomes,
+        has_committed,
+    );
+}
+
+fn execute_copies(
+    admission: &Admission,
+    (lane, request): (u16, &[u8]),
+    outcomes: &[Option<Outcome>],
+    has_committed: bool,
+) {
+    let mut payload = Vec::new();
     outcomes
         .iter()
-        .for_each(|_| vidalia_types::append_request(&mut payload, &request));
+        .for_each(|_| vidalia_types::append_request(&mut payload, request));
     let (registry_id, key) = (RegistryId::default(), derive_test_account_key(AccountId(0)));
     let batch =
         vidalia_consensus::sign_batch(&registry_id, &key, (Epoch(0), OperatorId(lane), 1), payload);
@@ -401,5 +425,97 @@ fn admit_few_removals_of_a_delegate_whatever_the_debt_of_its_account() {
     assert_eq!(
         [(); 4].map(|()| is_admitted(&removal)),
         [true, true, true, false]
+    );
+}
+
+fn admit_request(
+    admission: &Arc<Admission>,
+    monotonic_ms: u64,
+    request: &[u8],
+) -> Result<RequestId, Refusal> {
+    let now = Now {
+        monotonic_ms,
+        unix_ms: 0,
+    };
+    let (mut results, _) = admission.admit_requests(now, &[request], &TestState(|| ()));
+    results.remove(0)
+}
+
+/// Returns a keyless submission of a deal with one leg of `party`.
+fn build_keyless_submission(party: u32) -> Vec<u8> {
+    let leg = vidalia_types::Leg {
+        account: AccountId(party),
+        operations: Vec::new(),
+    };
+    let deal = vidalia_types::Deal {
+        legs: vec![leg],
+        ..Default::default()
+    };
+    let signatures = Vec::new();
+    let submission = Extension::SubmitDeal(SignedDeal { signatures, deal });
+    build_request_with(LEDGER_ACCOUNT.0, vec![submission.to_operation()])
+}
+
+#[test]
+fn let_no_request_of_an_unknown_key_delay_the_next_for_over_a_second() {
+    for length in [UNKNOWN_KEY_BURST_BYTES as usize, 190 << 10] {
+        let admission = create_admission(2 * LANE_CAPACITY);
+        let padding = Operation::Governance(ByteString(vec![0; length]));
+        _ = admit_request(
+            &admission,
+            0,
+            &build_request_with(ACCOUNT_COUNT, vec![padding]),
+        );
+        admit_request(&admission, 1_001, &build_request(ACCOUNT_COUNT + 1)).unwrap();
+    }
+}
+
+#[test]
+fn admit_an_authorized_keyless_deal_while_unknown_keys_exceed_their_rate() {
+    let admission = create_admission(2 * LANE_CAPACITY);
+    count_admitted(&admission, 0, &build_request(ACCOUNT_COUNT), 1_000);
+    let results = [ACCOUNT_COUNT, 7]
+        .map(|party| admit_request(&admission, 0, &build_keyless_submission(party)));
+    assert!(
+        matches!(results, [Err(Refusal::UnknownKeyRate), Ok(_)]),
+        "{results:?}"
+    );
+}
+
+#[test]
+fn charge_rejected_keyless_deals_only_to_those_of_their_party() {
+    let (admission, request) = (
+        create_admission(2 * LANE_CAPACITY),
+        build_keyless_submission(7),
+    );
+    for _ in 0..30 {
+        execute_copies(
+            &admission,
+            (0, &request),
+            &[Some(Outcome::NotHolder); 1_000],
+            false,
+        );
+    }
+    let results = [request, build_keyless_submission(8), build_request(7)]
+        .map(|request| admit_request(&admission, 0, &request));
+    assert!(
+        matches!(
+            results,
+            [Err(Refusal::RejectedRequests { .. }), Ok(_), Ok(_)]
+        ),
+        "{results:?}"
+    );
+}
+
+#[test]
+fn refuse_a_request_for_which_the_system_table_has_no_room() {
+    let result = admit_request(
+        &create_admission(LANE_CAPACITY),
+        0,
+        &build_request(FULL_ACCOUNT.0),
+    );
+    assert!(
+        matches!(result, Err(Refusal::SystemTableFull)),
+        "{result:?}"
     );
 }

@@ -34,6 +34,7 @@ impl Running {
     pub(super) fn publish_checkpoints(&mut self, host: &mut Host) {
         if !self.executor.is_creating_view() {
             for checkpoint in std::mem::take(&mut self.unpublished_checkpoints) {
+                self.reader.record_checkpoint(&checkpoint);
                 host.frontend.publish_checkpoint(checkpoint);
                 host.actions.push(Action::PublishCheckpoint(checkpoint));
                 host.actions.push(Action::Notify);

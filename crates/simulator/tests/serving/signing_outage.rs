@@ -167,3 +167,14 @@ fn sign_outage_with_a_pruning_operator_that_was_rebuilt_after_it() -> Result<(),
     })?;
     cluster.run_until(300_000, |_| log.get_first_height() > transfer.1)
 }
+
+#[test]
+fn prove_against_the_latest_checkpoint_throughout_the_outage() -> Result<(), Violation> {
+    let mut cluster = Cluster::open(&build_idle_scenario(0, 4))?;
+    start_outage(&mut cluster)?;
+    cluster.run_for(90_000)?;
+    let frontend = cluster.get_frontend(OBSERVER).unwrap();
+    let result = frontend.read_proof(None, vidalia_ledger::LedgerReader::prove_committee);
+    assert!(result.is_ok(), "{:?}", result.err());
+    Ok(())
+}
