@@ -124,11 +124,9 @@ impl UpgradedCluster {
             assert_eq!(actual, json!(checkpoint));
         }
         let page = fetch_json(format!("changes?limit={}", expected.changes.len())).await;
-        let actual_changes = match expected
-            .changes
-            .iter()
-            .any(|change| change["site"].is_u64())
-        {
+        let has_field = |name| (expected.changes.iter()).any(|change| change.get(name).is_some());
+        let actual_changes = match has_field("site") {
+            true if has_field("key") => page["changes"].clone(),
             true => crate::formats::remove_keys(&page),
             false => crate::formats::select_released_fields(&page),
         };

@@ -75,6 +75,44 @@ async fn resume_killed_release_0_2_0_and_backfill_its_history() {
     check_resumption_and_backfill("release-0.2.0").await;
 }
 
+/// The release has a file of retired receipts, delegates, and a locked sale of receipt 32682 whose
+/// deadline has passed since.
+#[tokio::test]
+async fn resume_killed_release_0_3_0_and_activate_version_5() {
+    let operators = [0, 1, 2, 3].map(OperatorId);
+    let release = ReleasedRegistry::copy_release("release-0.3.0");
+    let wiped_directory = release.get_data_directory(operators[0]);
+    let mut cluster = UpgradedCluster::start(release, &operators).await;
+    for operator in operators {
+        cluster.check_recorded_answers(operator).await;
+        let retired = cluster.fetch_json(operator, "receipts/1234").await;
+        assert_eq!(retired["quantity"], 28_481_000);
+        // The recorded sharing is older than `refresh_interval_ms`.
+        cluster.wait_for_status(operator, "/key_epoch", 2).await;
+        (cluster.wait_for_status(operator, "/protocol/version", 4)).await;
+    }
+    let workspace = &cluster.release.workspace;
+    workspace.check_receipt(32_675, "--holder 5 --pledgee 6");
+    let sold = cluster.fetch_json(operators[0], "receipts/32682").await;
+    assert!(sold["version"] == 2 && sold["pledgee"].is_null(), "{sold}");
+
+    let command = "governance propose --config net/operator-0/config.toml protocol-version 5";
+    let proposal = workspace.check_command(command, 0);
+    for operator in [1, 2] {
+        let id = proposal["id"].as_str().unwrap();
+        let command =
+            format!("governance approve --config net/operator-{operator}/config.toml {id}");
+        workspace.check_command(&command, 0);
+    }
+    (cluster.wait_for_status(operators[0], "/protocol/version", 5)).await;
+    workspace.check_write(6, "release --receipt 32675", 0);
+
+    cluster.processes.kill_operators(&operators[..1]).unwrap();
+    std::fs::remove_dir_all(wiped_directory).unwrap();
+    cluster.processes.start_operator(operators[0]).unwrap();
+    cluster.check_recorded_answers(operators[0]).await;
+}
+
 async fn check_resumption_and_backfill(fixture: &str) {
     let operators = [0, 1, 2, 3].map(OperatorId);
     let release = ReleasedRegistry::copy_release(fixture);

@@ -20,11 +20,13 @@ fn read_genesis(registry: &ReleasedRegistry) -> Arc<Genesis> {
 }
 
 /// The first log also holds invalid activations and governance operations that 0.1.0 could not decode.
+/// The last has deals, and key rotations and locks that protocol version 5 executes differently.
 #[test]
 fn replay_released_log_from_genesis_to_recorded_roots() {
     check_replay("release-0.1.0", ProtocolVersion::V1);
     check_replay("release-d8fc6ec", ProtocolVersion::V2);
     check_replay("release-0.2.0", ProtocolVersion::V3);
+    check_replay("release-0.3.0", ProtocolVersion::V4);
 }
 
 fn check_replay(fixture: &str, version: ProtocolVersion) {
@@ -48,7 +50,10 @@ fn check_replay(fixture: &str, version: ProtocolVersion) {
         assert_eq!(ledger.get_state_root(), *expected_root, "height {height}");
         if height <= log.get_executed_height() {
             let (_, results) = read_results(&log, height).unwrap();
-            let recovered = ResultDetails::Listed(ResultDetail::from_results(&results));
+            let recovered = ResultDetails::from_lists(
+                ResultDetail::from_results(&results),
+                execution.details.get_inner_requests().to_vec(),
+            );
             assert_eq!(recovered, execution.details, "height {height}");
         }
     }
