@@ -8,7 +8,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from hashlib import sha256
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
-from threading import Thread
+from threading import Thread, local
 
 import httpx
 from nacl.signing import SigningKey
@@ -18,6 +18,12 @@ from programs import JsonObject
 CallHandler = Callable[[httpx.Client, str, bytes], httpx.Response]
 """Gets a client of a real operator, and the path without its nonce and the body of a call."""
 _CONTENT_TYPES = {"J": "application/json", "B": "application/octet-stream"}
+_current_call = local()
+
+
+def is_signed_call() -> bool:
+    """Returns whether the call of the running `CallHandler` has a nonce."""
+    return bool(_current_call.has_nonce)
 
 
 def forward_call(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
@@ -59,6 +65,7 @@ def _start_server(
                 body = self.rfile.read(int(self.headers.get("content-length", 0)))
                 name = "B" if self.headers.get("content-type") == _CONTENT_TYPES["B"] else "J"
                 path = re.sub("[?&]answer_nonce=[0-9a-f]{32}$", "", self.path)
+                _current_call.has_nonce = path != self.path
                 response = handle_call(clients[name], path, body)
                 content = response.content
                 if path != self.path and content.endswith(b"}"):

@@ -5,7 +5,7 @@ import os
 import signal
 import subprocess
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from threading import Event
 
@@ -228,3 +228,43 @@ def test_report_a_lost_cursor_and_a_suspension_without_skipping(tmp_path: Path) 
         gateway.kill_process()
         gateway.start_process()
         gateway.call_route("GET /v1/webhooks/loans", status=404)
+
+
+def test_follow_changed_urls_of_registry_file(devnet: Devnet, tmp_path: Path) -> None:
+    registry_file = tmp_path / "gateway-registry.json"
+
+    def is_served() -> bool:
+        with suppress(httpx.TransportError):
+            return gateway.send_call("GET /v1/receipts/47").is_success
+        return False
+
+    with (
+        start_switchable_proxies(devnet) as (registry, handlers),
+        start_gateway(
+            devnet, tmp_path, SHORT_TIMEOUT, f"--state-directory={tmp_path}/s", registry=registry
+        ) as gateway,
+    ):
+        registry_file.write_text("{")
+        wait_until("it ignores the file", lambda: "ignored" in gateway.log_file.read_text())
+        assert is_served()
+        handlers["/"] = lambda *_: build_refusal("not_ready")
+        registry_file.write_text(json.dumps(devnet.read_registry()))
+        wait_until("it calls the new URLs", is_served)
+        gateway.process.terminate()
+        assert gateway.process.wait(TIMEOUT_S) == 0
+
+
+def test_keep_system_roots_beside_private_authority(devnet: Devnet, tmp_path: Path) -> None:
+    """An empty file replaces no root, so the client starts and finds no operator."""
+    registry = devnet.read_registry() | {"operators": [{"api_url": "https://127.0.0.1:1"}]}
+    (tmp_path / "registry.json").write_text(json.dumps(registry))
+    (tmp_path / "authority.pem").touch()
+    options = ["--registry=registry.json", "--receipt=1", "--timeout-seconds=1"]
+    result = subprocess.run(
+        [devnet.binary, "title", *options],
+        cwd=tmp_path,
+        env={"SSL_CERT_FILE": "authority.pem"},
+        capture_output=True,
+        timeout=TIMEOUT_S,
+    )
+    assert result.returncode == 3, result.stderr

@@ -14,7 +14,7 @@ import httpx
 import pytest
 
 from devnet import Devnet, start_devnet
-from operator_proxy import build_refusal, forward_call, start_proxy
+from operator_proxy import build_refusal, forward_call, is_signed_call, start_proxy
 from programs import Application, JsonObject
 from vidalia import (
     AccountKey,
@@ -244,10 +244,11 @@ def test_sign_again_after_stale_read_without_history(
         devnet.run_as_account(account, "transfer", "--receipt", receipt, "--to", account)
 
     def state_old_version(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
-        if path != f"/v1/receipts/{receipt}":
+        if path != "/v1/receipts/ages" or is_signed_call():
             return hide_history(http, path, body)
         stale_paths.append(path)
-        return httpx.Response(200, json=http.get(path).json() | {"version": 0})
+        age = {"version": 0, "age_ms": 64_000, "is_exact": False}
+        return httpx.Response(200, json={"ages": [age]})
 
     with start_proxy(devnet.read_registry(), state_old_version) as registry:
         registry_file = applications[language].directory / "proxied-registry.json"
@@ -442,9 +443,7 @@ def test_release_pledge_although_operator_replays_former_one(
     faulty_url = client.registry.api_urls[0]
 
     def replay_record(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
-        if path == f"/v1/receipts/{receipt}":
-            return httpx.Response(200, json=http.get(path).json() | {"version": 1})
-        if path == "/v1/receipts/ages" and http.base_url == faulty_url:
+        if path == "/v1/receipts/ages" and (http.base_url == faulty_url or not is_signed_call()):
             age = {"version": 1, "age_ms": 64_000, "is_exact": False}
             return httpx.Response(200, json={"ages": [age]})
         return forward_call(http, path, body)
@@ -491,11 +490,11 @@ def test_share_reads_of_concurrent_releases(
     def hold_ages(http: httpx.Client, path: str, body: bytes) -> httpx.Response:
         if http.base_url not in client.registry.api_urls[:reachable_count]:
             return httpx.Response(502)
-        if path == "/v1/receipts/ages":  # Calls share a read only while others are open.
-            pages.add(body)
+        if path == "/v1/receipts/ages" and is_signed_call():
+            pages.add(body)  # Calls share a read only while others are open.
             have_all_begun.wait(60)
-        elif path.startswith("/v1/receipts"):
-            begun_ids.update(json.loads(body)["receipts"] if body else [int(path.split("/")[-1])])
+        elif path == "/v1/receipts/ages":
+            begun_ids.update(json.loads(body)["receipts"])
             if len(begun_ids) == count:
                 have_all_begun.set()
         return hide_history(http, path, body)

@@ -56,7 +56,10 @@ impl Client {
     ) -> Result<AccountUpdate, ReadError> {
         let mut advanced = tracker.clone();
         let changes = self.poll_account_changes(&mut advanced).await?;
-        let site_changes = advanced.apply_suspended_sites(&self.fetch_suspended_sites().await?);
+        let list = self.fetch_latest_suspensions().await?;
+        let recent = list.iterate_recent_sites(tracker.cursor_period, advanced.cursor_period);
+        let site_changes =
+            advanced.apply_site_history(&list.sites.iter().copied().collect(), recent);
         *tracker = advanced;
         Ok(AccountUpdate {
             changes,
@@ -90,7 +93,9 @@ impl Client {
         let portfolio = self
             .fetch_portfolio(tracker.account, ProofTarget::Current)
             .await?;
-        let proof = &portfolio.receipts;
+        let (proof, list) = (&portfolio.receipts, self.fetch_latest_suspensions().await?);
+        let recent =
+            list.iterate_recent_sites(tracker.cursor_period, Some(proof.checkpoint.period));
         let changes = self
             .advance_tracker(
                 tracker,
@@ -102,7 +107,7 @@ impl Client {
         let reported_sites = tracker.suspended_sites.clone();
         let mismatches = tracker.reconcile_portfolio(&portfolio);
         let proved_sites = std::mem::replace(&mut tracker.suspended_sites, reported_sites);
-        let site_changes = tracker.apply_suspended_sites(&proved_sites);
+        let site_changes = tracker.apply_site_history(&proved_sites, recent);
         Ok(Reconciliation {
             portfolio,
             changes,
@@ -113,11 +118,20 @@ impl Client {
 
     /// Returns the sites that are suspended at the latest checkpoint, as more members state than can be faulty.
     pub async fn fetch_suspended_sites(&self) -> Result<BTreeSet<SiteId>, ReadError> {
-        // A long feed can outlast the state of the checkpoint at which it ends.
-        let period = self.fetch_latest_checkpoint().await?.period;
+        Ok(BTreeSet::from_iter(
+            self.fetch_latest_suspensions().await?.sites,
+        ))
+    }
+
+    /// A long feed can outlast the state of the checkpoint at which it ends.
+    async fn fetch_latest_suspensions(&self) -> Result<SuspendedSites, ReadError> {
+        (self.fetch_suspensions(self.fetch_latest_checkpoint().await?.period)).await
+    }
+
+    /// Returns the suspensions up to the recent `period`, as more members state than can be faulty.
+    pub async fn fetch_suspensions(&self, period: Period) -> Result<SuspendedSites, ReadError> {
         let path = format!("/v1/sites/suspended?period={period}&wait_ms={WAIT_MS}");
-        let suspended = self.fetch_agreed_json(&path, |list: SuspendedSites| list.sites);
-        Ok(BTreeSet::from_iter(suspended.await?))
+        (self.fetch_agreed_json(&path, |list: SuspendedSites| list)).await
     }
 
     /// Waits up to 5 s until one operator states that a change may follow the cursor of `tracker`.

@@ -96,6 +96,7 @@ pub struct Client {
     pub(crate) options: ClientOptions,
     pub(crate) first_operator: Option<usize>,
     pub(crate) uses_mirrors: bool,
+    pub(crate) write_start: Option<Instant>,
 }
 
 impl Client {
@@ -130,6 +131,7 @@ impl Client {
             options: ClientOptions::default(),
             first_operator: None,
             uses_mirrors: true,
+            write_start: None,
         })
     }
 
@@ -168,6 +170,16 @@ impl Client {
     pub fn with_first_operator(&self, index: usize) -> Self {
         Self {
             first_operator: Some(index % self.get_operator_count()),
+            ..self.clone()
+        }
+    }
+
+    /// Returns a clone whose [`Client::write_receipt`] signs only a version that existed at
+    /// `started_at`. Operators date a version for about a minute, after which that write fails.
+    #[must_use]
+    pub fn with_write_start(&self, started_at: Instant) -> Self {
+        Self {
+            write_start: Some(started_at),
             ..self.clone()
         }
     }

@@ -79,6 +79,8 @@ struct OffsetState {
     /// The device's time at the last confirmation.
     confirmed_at_ms: Option<u64>,
     has_first_write: bool,
+    /// The offset that dates requests until the device's clock steps, and its two clocks then.
+    signing: Option<(ClockOffset, (Instant, u64))>,
 }
 
 /// The last measured offset.
@@ -104,12 +106,26 @@ impl OffsetCache {
     }
 
     pub fn set_offset(&self, offset: ClockOffset, device_ms: u64) {
-        *self.0.lock() = OffsetState {
-            has_first_write: true,
-            offset,
-            measured_at: Some((Instant::now(), device_ms)),
-            confirmed_at_ms: Some(device_ms),
-        };
+        self.0.lock().offset = offset;
+        self.set_signing_offset(offset, device_ms);
+        self.finish_measurement(device_ms);
+    }
+
+    /// Lets the last offset hold for another `OFFSET_LIFETIME_MS`.
+    pub fn finish_measurement(&self, device_ms: u64) {
+        let mut state = self.0.lock();
+        state.has_first_write = true;
+        state.measured_at = Some((Instant::now(), device_ms));
+        state.confirmed_at_ms = Some(device_ms);
+    }
+
+    pub fn get_signing_offset(&self, device_ms: u64) -> Option<ClockOffset> {
+        let (offset, clocks) = self.0.lock().signing?;
+        (!has_clock_stepped(clocks, device_ms)).then_some(offset)
+    }
+
+    pub fn set_signing_offset(&self, offset: ClockOffset, device_ms: u64) {
+        self.0.lock().signing = Some((offset, (Instant::now(), device_ms)));
     }
 
     /// One operator can confirm a measured offset or cause a measurement, but not replace one.

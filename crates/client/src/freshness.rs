@@ -1,7 +1,10 @@
 //! The period that a read requires, and what a wrong clock does to it.
 
 use std::{
-    collections::BTreeMap, future::pending, sync::atomic::Ordering::Relaxed, time::Duration,
+    collections::BTreeMap,
+    future::pending,
+    sync::atomic::Ordering::{Relaxed, SeqCst},
+    time::Duration,
 };
 
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -109,19 +112,49 @@ impl Client {
         let cache = &self.shared.clock_offset;
         if cache.get_confirmed_offset(self.get_device_ms()).is_none() {
             match self.shared.clock_measurement.try_lock() {
-                Ok(_guard) => {
-                    // A failure also holds, or else each signature would wait for another.
-                    let offset = self.measure_clock_offset().await;
-                    cache.set_offset(
-                        offset.unwrap_or(cache.get_last_offset()),
-                        self.get_device_ms(),
-                    );
-                }
+                Ok(_guard) => self.update_clock_offset().await,
                 // Concurrent calls share one measurement.
                 Err(_) => drop(self.shared.clock_measurement.lock().await),
             }
         }
         cache.get_last_offset()
+    }
+
+    /// A failure also holds, or else each signature would wait for another.
+    async fn update_clock_offset(&self) {
+        let (cache, offset) = (&self.shared.clock_offset, self.measure_clock_offset().await);
+        match offset {
+            Some(offset) => cache.set_offset(offset, self.get_device_ms()),
+            None => cache.finish_measurement(self.get_device_ms()),
+        }
+    }
+
+    /// Returns the offset by which a request is dated. One that is dated too late can execute long
+    /// after its call, so this fails unless an operator states the time.
+    pub(crate) async fn fetch_signing_offset(&self) -> Result<ClockOffset, ReadError> {
+        let (cache, started_at) = (&self.shared.clock_offset, Instant::now());
+        self.check_clock().await;
+        let find_offset = || cache.get_signing_offset(self.get_device_ms());
+        if let Some(offset) = find_offset() {
+            return Ok(offset);
+        }
+        let timeout = (self.options.read_timeout).saturating_sub(started_at.elapsed());
+        let client = self.with_read_timeout(timeout);
+        let read = client.run_listed_read(Read::from_path(STATUS_PATH), |source, body| {
+            let time: OperatorTime = parse_json(body).map_err(Verdict::Invalid)?;
+            let delay_ms = source.sent_at.elapsed().as_millis() as u64;
+            let sent_ms = self.get_device_ms().saturating_sub(delay_ms);
+            Ok(ClockOffset::from_times(time.unix_ms, sent_ms))
+        });
+        let stated = read.await?;
+        let _guard = self.shared.clock_measurement.lock().await;
+        if find_offset().is_none() {
+            self.update_clock_offset().await;
+        }
+        // Without an agreement, one operator can only make a request expire earlier.
+        let offset = find_offset().unwrap_or(stated.min(ClockOffset(0)));
+        cache.set_signing_offset(offset, self.get_device_ms());
+        Ok(offset)
     }
 
     /// Returns whether this is the first write of the client, and a signed checkpoint shows that its
@@ -173,55 +206,55 @@ impl Client {
         timeout(MEASUREMENT_TIMEOUT, signed).await.ok()?.ok()
     }
 
-    /// Returns a time that an honest member's clock had reached at `instant`, which is in the past.
-    /// Faulty members can raise it to `plausible_ms`, below which it needs fewer calls.
-    async fn fetch_operator_time(
-        &self,
-        instant: Instant,
-        plausible_ms: u64,
-    ) -> Result<u64, ReadError> {
+    /// Returns a time that is no earlier than an honest member's clock at the start of this call.
+    /// Faulty members can raise it a little above the device's, up to which it needs fewer calls.
+    async fn fetch_operator_time(&self) -> Result<u64, ReadError> {
         let mut counts = CommitteeCounts::<TimeSamples>::default();
         let read = Read::from_path(STATUS_PATH)
             .with_agreement()
             .without_refusals();
         self.run_read(read, |source, body| {
             let time: OperatorTime = parse_json(body).map_err(Verdict::Invalid)?;
-            let time_ms = time
-                .unix_ms
-                .saturating_sub(instant.elapsed().as_millis() as u64);
+            let plausible_ms = self.get_device_ms() + MAX_UNCONFIRMED_LEAD_MS;
             let samples = counts.select_counts(source);
-            (samples.add_sample((source.index, source.count), time_ms, plausible_ms))
+            (samples.add_sample((source.index, source.count), time.unix_ms, plausible_ms))
                 .ok_or(Verdict::Unconfirmed("the time is unconfirmed".to_owned()))
         })
         .await
     }
 
-    /// Measures the time floor unless it is known. One faulty operator could otherwise confirm a slow
-    /// clock, and pass an old proof as current.
-    async fn check_time_floor(&self, started_at: Instant) -> Result<(), ReadError> {
+    /// Returns a measurement that begins after this call. No clock of the device shows the age of an
+    /// earlier one, because both stand still while a virtual machine is paused.
+    async fn measure_time_floor(&self, deadline: Instant) -> Result<TimeFloor, ReadError> {
         let cache = &self.shared.time_floor;
-        let is_known =
-            || cache.get_floor_ms(self.get_device_ms()).is_some() && !cache.is_too_slow(started_at);
-        if is_known() {
-            return Ok(());
-        }
-        // Concurrent calls share one measurement.
+        let min_sequence = cache.started_count.load(SeqCst);
+        // The calls that wait here share the next measurement.
         let _guard = cache.measurement.lock().await;
-        if !is_known() {
-            // The duration of the measurement delays reads, so it excludes this one.
-            let deadline = started_at + self.options.read_timeout;
-            self.fetch_members(deadline).await?;
-            let (instant, device_ms) = (Instant::now(), self.get_device_ms());
-            let client = self.with_read_timeout(deadline - instant);
-            let time = client.fetch_operator_time(instant, device_ms + MAX_UNCONFIRMED_LEAD_MS);
-            cache.set_floor(TimeFloor {
-                operator_ms: time.await?,
-                device_ms,
-                instant,
-                delay: instant.elapsed(),
-            });
+        if let Some(floor) = (*cache.last.lock()).filter(|floor| floor.sequence >= min_sequence) {
+            return Ok(floor);
         }
-        Ok(())
+        self.fetch_members(deadline).await?;
+        let (sequence, sent_at) = (cache.started_count.fetch_add(1, SeqCst), Instant::now());
+        let client = self.with_read_timeout(deadline - sent_at);
+        let floor = TimeFloor {
+            sequence,
+            operator_ms: client.fetch_operator_time().await?,
+            sent_at,
+            received_at: (Instant::now(), self.get_device_ms()),
+        };
+        *cache.last.lock() = Some(floor);
+        Ok(floor)
+    }
+
+    /// One faulty operator could otherwise confirm a slow clock, and pass an old proof as current.
+    async fn fetch_time_floor(&self, deadline: Instant) -> Result<TimeFloor, ReadError> {
+        let cause = match timeout_at(deadline, self.measure_time_floor(deadline)).await {
+            Ok(Ok(floor)) => return Ok(floor),
+            Ok(Err(ReadError::Unavailable { last_error })) => format!(": {last_error}"),
+            _ => String::new(),
+        };
+        let last_error = format!("too few operators answer to confirm the time{cause}");
+        Err(ReadError::Unavailable { last_error })
     }
 
     /// Returns a clone whose reads end after `read_timeout`.
@@ -235,22 +268,24 @@ impl Client {
     /// Returns the operators' time by the offset, or the time floor if that is later.
     pub(crate) fn get_corrected_ms(&self) -> u64 {
         let device_ms = self.get_device_ms();
-        let floor_ms = self.shared.time_floor.get_floor_ms(device_ms).unwrap_or(0);
+        let floor_ms = (self.shared.time_floor.estimate_time_ms(device_ms)).unwrap_or(0);
         floor_ms.max(self.get_clock_offset().correct_time(device_ms))
     }
 
-    fn resolve_target(&self, target: ProofTarget, started_at: Instant) -> PeriodSelector {
+    /// `floor` is that of a read of [`ProofTarget::Current`].
+    fn resolve_target(
+        &self,
+        target: ProofTarget,
+        started_at: Instant,
+        floor: Option<TimeFloor>,
+    ) -> PeriodSelector {
         let now_ms = self.get_device_ms().max(self.get_corrected_ms());
         let elapsed_ms = started_at.elapsed().as_millis() as u64;
         let now_ms = now_ms.saturating_sub(elapsed_ms);
         let known_period = Period(self.shared.signed_period.load(Relaxed));
         let period = match target {
             ProofTarget::Current => {
-                let cache = &self.shared.time_floor;
-                let floor_ms = cache.get_floor_ms(self.get_device_ms()).unwrap_or(0);
-                let floor_ms = floor_ms
-                    .saturating_add(cache.get_delay_ms())
-                    .saturating_sub(elapsed_ms);
+                let floor_ms = floor.map_or(0, |floor| floor.bound_earlier_time(started_at));
                 Period::bound_committed_blocks(now_ms.max(floor_ms)).max(known_period)
             }
             ProofTarget::Latest => {
@@ -276,31 +311,23 @@ impl Client {
             // The clock may have been set since the measurement.
             self.check_clock().await;
         }
-        if target == ProofTarget::Current {
-            let deadline = started_at + self.options.read_timeout;
-            let cause = match timeout_at(deadline, self.check_time_floor(started_at)).await {
-                Ok(Ok(())) => None,
-                Ok(Err(ReadError::Unavailable { last_error })) => Some(format!(": {last_error}")),
-                _ => Some(String::new()),
-            };
-            if let Some(cause) = cause {
-                let last_error = format!("too few operators answer to confirm the time{cause}");
-                return Err(ReadError::Unavailable { last_error });
-            }
-        }
+        let deadline = started_at + self.options.read_timeout;
+        let floor = match target {
+            ProofTarget::Current => Some(self.fetch_time_floor(deadline).await?),
+            _ => None,
+        };
         if is_live {
             self.forget_future_period().await;
         }
-        let proved_period = match target {
-            ProofTarget::Current => self.prove_period_of_fast_clock().await,
-            _ => None,
+        let proved_period = match floor {
+            Some(floor) => self.prove_period_of_fast_clock(floor).await,
+            None => None,
         };
         let target = proved_period.map_or(target, ProofTarget::NotBefore);
         let is_live = is_live && proved_period.is_none();
-        let selector = self.resolve_target(target, started_at);
-        // The floor can be too low by its delay, and can expire during the read.
-        let max_time_ms =
-            (self.get_corrected_ms()).saturating_add(self.shared.time_floor.get_delay_ms());
+        let selector = self.resolve_target(target, started_at, floor);
+        let floor_ms = floor.map_or(0, |floor| floor.bound_current_time());
+        let max_time_ms = self.get_corrected_ms().max(floor_ms);
         let resolved_at = Instant::now();
         let is_future = |period: Period| {
             let margin_ms = resolved_at.elapsed().as_millis() as u64 + MAX_CLOCK_SKEW_MS;
@@ -338,12 +365,9 @@ impl Client {
 
     /// Returns the period of a block that depends on a new nonce, if the device's clock seems fast.
     /// That block follows every acknowledged one, so no operator's statement of the time is trusted.
-    async fn prove_period_of_fast_clock(&self) -> Option<Period> {
-        let (cache, device_ms) = (&self.shared.time_floor, self.get_device_ms());
-        let floor_ms = cache
-            .get_floor_ms(device_ms)?
-            .saturating_add(cache.get_delay_ms());
-        if device_ms.saturating_sub(floor_ms) <= MAX_AWAITED_LEAD_MS {
+    async fn prove_period_of_fast_clock(&self, floor: TimeFloor) -> Option<Period> {
+        if (self.get_device_ms()).saturating_sub(floor.bound_current_time()) <= MAX_AWAITED_LEAD_MS
+        {
             return None;
         }
         let client = self.with_read_timeout(MEASUREMENT_TIMEOUT.min(self.options.read_timeout));

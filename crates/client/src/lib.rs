@@ -36,6 +36,7 @@ mod freshness;
 mod listings;
 mod members;
 mod operator_time;
+mod pledge_locks;
 mod portfolios;
 mod prior_versions;
 mod read_exchange;

@@ -1,16 +1,13 @@
 //! The time of an honest operator, measured so that no faulty operator can lower it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::atomic::AtomicU64, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use vidalia_types::get_quorum;
 
-/// Time after which a floor is measured again.
+/// Time for which the last floor corrects an estimate of the time.
 const FLOOR_LIFETIME: Duration = Duration::from_secs(60);
-/// A slower measurement serves only reads that begin this soon after its start, because it delays each
-/// by its duration.
-const SLOW_MEASUREMENT: Duration = Duration::from_secs(2);
 /// A larger difference between the device's two clocks is a step or a suspension.
 const MAX_DRIFT_MS: u64 = 500;
 
@@ -19,7 +16,7 @@ pub(crate) fn has_clock_stepped((instant, earlier_ms): (Instant, u64), device_ms
     (earlier_ms + instant.elapsed().as_millis() as u64).abs_diff(device_ms) > MAX_DRIFT_MS
 }
 
-/// The times that the clocks of some operators had reached at one instant.
+/// The times that some operators have stated in one measurement.
 #[derive(Default)]
 pub(crate) struct TimeSamples {
     times_ms: BTreeMap<usize, u64>,
@@ -46,53 +43,51 @@ impl TimeSamples {
     }
 }
 
-/// A time of the operators, with the device's two clocks at that moment.
+/// The result of one measurement.
 #[derive(Clone, Copy)]
 pub(crate) struct TimeFloor {
+    /// The number of measurements that began before this one.
+    pub sequence: u64,
+    /// No earlier than an honest operator's clock at `sent_at`.
     pub operator_ms: u64,
-    pub device_ms: u64,
-    pub instant: Instant,
-    /// The duration of the measurement, by which `operator_ms` can be too low.
-    pub delay: Duration,
+    pub sent_at: Instant,
+    /// The device's two clocks at the end.
+    pub received_at: (Instant, u64),
 }
 
-/// The last measured floor.
+impl TimeFloor {
+    /// Returns a time that is no earlier than an honest operator's clock at `instant`, which precedes
+    /// the measurement. A pause of the monotonic clock only raises it.
+    pub fn bound_earlier_time(&self, instant: Instant) -> u64 {
+        (self.operator_ms).saturating_sub((self.sent_at - instant).as_millis() as u64)
+    }
+
+    /// Returns the operators' current time, or a later one by up to the duration of the measurement.
+    pub fn bound_current_time(&self) -> u64 {
+        (self.operator_ms).saturating_add(self.sent_at.elapsed().as_millis() as u64)
+    }
+
+    fn get_age(&self) -> Duration {
+        self.received_at.0.elapsed()
+    }
+}
+
+/// The measurements of a client.
 #[derive(Default)]
 pub(crate) struct FloorCache {
-    floor: Mutex<Option<TimeFloor>>,
+    pub last: Mutex<Option<TimeFloor>>,
+    pub started_count: AtomicU64,
     /// Held during a measurement.
     pub measurement: tokio::sync::Mutex<()>,
 }
 
 impl FloorCache {
-    /// Returns the time that an honest operator's clock has reached, if the measurement still holds.
-    pub fn get_floor_ms(&self, device_ms: u64) -> Option<u64> {
-        let floor = (*self.floor.lock())?;
-        let elapsed = floor.instant.elapsed();
-        let elapsed_ms = elapsed.as_millis() as u64;
-        let lifetime = match floor.delay > SLOW_MEASUREMENT {
-            true => floor.delay + SLOW_MEASUREMENT,
-            false => FLOOR_LIFETIME,
-        };
-        (elapsed < lifetime && !has_clock_stepped((floor.instant, floor.device_ms), device_ms))
-            .then(|| floor.operator_ms.saturating_add(elapsed_ms))
-    }
-
-    /// Returns whether a new measurement would be quicker for a read that began at `started_at`.
-    pub fn is_too_slow(&self, started_at: Instant) -> bool {
-        self.floor.lock().is_some_and(|floor| {
-            floor.delay > SLOW_MEASUREMENT && started_at > floor.instant + SLOW_MEASUREMENT
-        })
-    }
-
-    pub fn get_delay_ms(&self) -> u64 {
-        self.floor
-            .lock()
-            .map_or(0, |floor| floor.delay.as_millis() as u64)
-    }
-
-    pub fn set_floor(&self, floor: TimeFloor) {
-        *self.floor.lock() = Some(floor);
+    /// Returns an estimate of the time from the last floor. It omits a pause of both clocks of the
+    /// device, so it cannot show that a proof is current.
+    pub fn estimate_time_ms(&self, device_ms: u64) -> Option<u64> {
+        let floor = (*self.last.lock())?;
+        (floor.get_age() < FLOOR_LIFETIME && !has_clock_stepped(floor.received_at, device_ms))
+            .then(|| (floor.operator_ms).saturating_add(floor.get_age().as_millis() as u64))
     }
 }
 

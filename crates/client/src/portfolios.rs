@@ -57,16 +57,17 @@ impl Client {
         Ok(proof)
     }
 
-    /// Returns a current proof that each of `ids` is active, pledged to `pledgee`, and at a site
-    /// that is not suspended.
+    /// Returns a current proof of `ids`, if each is active, pledged to `pledgee`, not locked, and at a
+    /// site that is not suspended.
     pub async fn check_collateral(
         &self,
         ids: &[ReceiptId],
         pledgee: AccountId,
     ) -> Result<BatchProof, CollateralError> {
         let proof = self.fetch_batch_proof(ids, ProofTarget::Current).await?;
+        let locks = self.fetch_pledge_locks(pledgee, &proof.state).await?;
         for holding in proof.iterate_holdings() {
-            (holding.check_collateral(pledgee))
+            (holding.check_unlocked_collateral(pledgee, &locks))
                 .map_err(|error| CollateralError::Ineligible(holding.receipt.id, error))?;
         }
         Ok(proof)

@@ -7,7 +7,7 @@ use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use vidalia_types::{
-    Hash, ReceiptId,
+    Hash, ReceiptId, VersionedReceipt,
     api::ReceiptsRequest,
     get_fault_limit, get_quorum,
     signed_answer::{AgesResponse, MAX_AGE_RECEIPTS, VersionAge},
@@ -21,7 +21,7 @@ use crate::{
     transport::{Call, parse_json},
 };
 
-/// No pledge gives a receipt this version, so the ledger rejects a release or enforcement that names it.
+/// No transfer or pledge gives a receipt this version, so the ledger rejects an operation that names it.
 pub(crate) const UNPLEDGED_VERSION: u32 = u32::MAX;
 /// The first interval at which members are asked again after an uncertain report. It then doubles.
 const FIRST_ROUND_DURATION: Duration = Duration::from_millis(100);
@@ -82,6 +82,22 @@ impl Report {
     }
 }
 
+fn build_ages_call(ids: &[ReceiptId]) -> Call {
+    let receipts = ids.to_vec();
+    Call::build_json_post(
+        "/v1/receipts/ages".to_owned(),
+        &ReceiptsRequest { receipts },
+    )
+}
+
+fn parse_ages(body: &[u8], expected_count: usize) -> Result<Vec<Option<VersionAge>>, String> {
+    let AgesResponse { ages } = parse_json(body)?;
+    match ages.len() {
+        count if count == expected_count => Ok(ages),
+        count => Err(format!("expected {expected_count} ages, got {count}")),
+    }
+}
+
 /// The report of each member about one receipt.
 #[derive(Clone, Default)]
 struct Reports(BTreeMap<usize, Report>);
@@ -131,14 +147,7 @@ impl ReportTable {
         body: &[u8],
         (sent, received): (Duration, Duration),
     ) -> Result<(), String> {
-        let AgesResponse { ages } = parse_json(body)?;
-        if ages.len() != self.receipts.len() {
-            return Err(format!(
-                "expected {} ages, got {}",
-                self.receipts.len(),
-                ages.len()
-            ));
-        }
+        let ages = parse_ages(body, self.receipts.len())?;
         if self.committee != source.committee {
             self.receipts.fill(Reports::default());
         }
@@ -168,17 +177,65 @@ impl Client {
         ids: &[ReceiptId],
         started_at: Instant,
     ) -> Result<Vec<u32>, ReadError> {
-        let elapsed_ms = started_at.elapsed().as_millis() as u64;
-        let start = CallStart {
-            instant: started_at,
-            device_ms: self.get_device_ms().saturating_sub(elapsed_ms),
-        };
+        let start = self.build_call_start(started_at);
         let fetch_page = |ids| self.fetch_prior_versions(ids, start);
         let pages = try_join_all(ids.chunks(MAX_AGE_RECEIPTS).map(fetch_page)).await?;
         let versions = pages.into_iter().flatten();
         Ok(Vec::from_iter(
             versions.map(|version| version.unwrap_or(UNPLEDGED_VERSION)),
         ))
+    }
+
+    /// Like [`Client::fetch_pledge_versions`], for proved `receipts` in a request that ends no pledge.
+    /// One operator's statement suffices if it dates the proved version before `started_at`.
+    pub async fn fetch_start_versions(
+        &self,
+        receipts: &[VersionedReceipt],
+        started_at: Instant,
+    ) -> Result<Vec<u32>, ReadError> {
+        let start = self.build_call_start(started_at);
+        let mut versions = Vec::new();
+        for page in receipts.chunks(MAX_AGE_RECEIPTS) {
+            let ids = Vec::from_iter(page.iter().map(|receipt| receipt.id));
+            let stated = self.fetch_stated_versions(&ids, start).await?;
+            let is_confirmed = |index: usize| stated[index] == Some(page[index].version);
+            let other_ids = (0..page.len()).filter(|index| !is_confirmed(*index));
+            let other_ids = Vec::from_iter(other_ids.map(|index| ids[index]));
+            let mut others =
+                (self.fetch_pledge_versions(&other_ids, started_at).await?).into_iter();
+            versions.extend(
+                (0..page.len()).filter_map(|index| match is_confirmed(index) {
+                    true => stated[index],
+                    false => others.next(),
+                }),
+            );
+        }
+        Ok(versions)
+    }
+
+    pub(crate) fn build_call_start(&self, instant: Instant) -> CallStart {
+        let elapsed_ms = instant.elapsed().as_millis() as u64;
+        let device_ms = self.get_device_ms().saturating_sub(elapsed_ms);
+        CallStart { instant, device_ms }
+    }
+
+    /// Returns the version of each of `ids` if one operator states that it had it at `start`.
+    pub(crate) async fn fetch_stated_versions(
+        &self,
+        ids: &[ReceiptId],
+        start: CallStart,
+    ) -> Result<Vec<Option<u32>>, ReadError> {
+        self.run_read(Read::new(build_ages_call(ids)), |source, body| {
+            let sent = source.sent_at - start.instant;
+            let received = start.bound_elapsed_time(self.get_device_ms());
+            let ages = parse_ages(body, ids.len()).map_err(Verdict::Invalid)?;
+            let select_version = |age| match Report::classify_age(age, sent, received) {
+                Report::Old(version) => Some(version),
+                Report::New(_) | Report::Uncertain(_) => None,
+            };
+            Ok(ages.into_iter().map(select_version).collect())
+        })
+        .await
     }
 
     /// Returns for each of `ids` a version that existed at `start`, or `None` if it has changed since.
@@ -237,11 +294,7 @@ impl Client {
         start: CallStart,
         table: &Mutex<ReportTable>,
     ) -> Result<Vec<Option<u32>>, ReadError> {
-        let receipts = ids.to_vec();
-        let call = Call::build_json_post(
-            "/v1/receipts/ages".to_owned(),
-            &ReceiptsRequest { receipts },
-        );
+        let call = build_ages_call(ids);
         self.run_read(Read::new(call).with_agreement(), |source, body| {
             let times = (
                 source.sent_at - start.instant,

@@ -20,10 +20,6 @@ use crate::{
     transport::{Call, Reply},
 };
 
-/// Wait for the other operators after a quorum lacks history that one of them could prove. A
-/// busy operator queues a read for this long.
-const HOLDER_WAIT: Duration = Duration::from_secs(4);
-
 /// Longest wait for the end of a requested period.
 const MAX_PERIOD_WAIT: Duration = Duration::from_secs(10);
 /// Operators keep the state of a period for 64 s. A slow mirror may use up this much of that time.
@@ -161,18 +157,17 @@ struct ReadExchange<'a, T, F> {
     refusing_voters: BTreeSet<usize>,
     /// An error that an honest member gave.
     refusal: Option<ErrorResponse>,
-    deadline: Option<Instant>,
     result: Option<Result<T, ErrorResponse>>,
 }
 
 impl<T, F: FnMut(Source, &[u8]) -> Result<T, Verdict>> ReadExchange<'_, T, F> {
-    /// Returns whether a quorum lacks history of which one remaining member's proof would suffice.
-    fn may_have_other_holder(&self, member_count: usize) -> bool {
+    /// Returns whether the refusal is of history, of which one remaining member's proof would suffice.
+    fn may_have_other_holder(&self) -> bool {
         let code = self.refusal.as_ref().map(|refusal| refusal.code);
         self.read.needs_optional_data
             && !self.read.needs_agreement
             && matches!(code, Some(ErrorCode::PeriodExpired | ErrorCode::Disabled))
-            && (get_quorum(member_count)..member_count).contains(&self.refusing_voters.len())
+            && matches!(self.voters, Voters::Members(committee) if self.refusing_voters.len() < committee.get_member_count())
     }
 
     fn record_refusal(&mut self, source: Source, error: ErrorResponse) {
@@ -191,10 +186,9 @@ impl<T, F: FnMut(Source, &[u8]) -> Result<T, Verdict>> ReadExchange<'_, T, F> {
         if is_agreed {
             self.refusal = Some(error);
         }
-        if self.may_have_other_holder(source.count) {
-            self.deadline.get_or_insert(Instant::now() + HOLDER_WAIT);
-        } else if self.refusing_voters.len() >= get_quorum(source.count) || (is_agreed && !is_local)
-        {
+        let is_final =
+            self.refusing_voters.len() >= get_quorum(source.count) || (is_agreed && !is_local);
+        if is_final && !self.may_have_other_holder() {
             self.result = self.refusal.clone().map(Err);
         }
     }
@@ -270,10 +264,6 @@ impl<T, F: FnMut(Source, &[u8]) -> Result<T, Verdict>> Exchange for ReadExchange
             Err(verdict) => return verdict,
         }
         Verdict::Accepted
-    }
-
-    fn get_deadline(&self) -> Option<Instant> {
-        self.deadline
     }
 
     fn is_complete(&self) -> bool {
@@ -356,13 +346,19 @@ impl Client {
             refusals: Tally::new(),
             refusing_voters: BTreeSet::new(),
             refusal: None,
-            deadline: None,
             result: None,
         };
         let (plan, timeout) = (self.build_plan(driver, read), deadline - Instant::now());
         let last_error = self
             .run_exchange(driver, &mut exchange, plan, timeout, || {})
             .await;
+        if exchange.result.is_none() && exchange.may_have_other_holder() {
+            let last_error = format!(
+                "{} members do not keep this history, and the others have not answered; {last_error}",
+                exchange.refusing_voters.len()
+            );
+            return Err(ReadError::Unavailable { last_error });
+        }
         let result = exchange.result.or(exchange.refusal.map(Err));
         (result.ok_or(ReadError::Unavailable { last_error })?).map_err(ReadError::Refused)
     }

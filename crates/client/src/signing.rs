@@ -2,13 +2,13 @@
 
 use tokio::time::Instant;
 use vidalia_types::{
-    AccountId, Acknowledgment, Operation, Outcome, PublicKey, Receipt, ReceiptId, RegistryId,
-    RequestBody, Signer, SignerRole, VersionedReceipt, limits::FORMAT_VERSION,
+    AccountId, Acknowledgment, Operation, Outcome, PublicKey, ReceiptId, RegistryId, RequestBody,
+    Signer, SignerRole, VersionedReceipt, limits::FORMAT_VERSION,
 };
 
 use crate::{
     Client, ProvedWrite, ReadError, RequestLookup, RequestSigner, SigningError, SubmitError,
-    prior_versions::{CallStart, UNPLEDGED_VERSION},
+    prior_versions::UNPLEDGED_VERSION,
     request::{Purpose, SignedRequest, UnsignedRequest},
     submission::ProofRequest,
 };
@@ -62,7 +62,7 @@ impl Client {
         let registry_id = self.get_registry_id().await?;
         // A faulty operator could keep a request that is dated too late and submit it then, so the
         // clock is checked before signing instead of signing again after a refusal.
-        let now_ms = self.check_clock().await.correct_time(self.get_device_ms());
+        let now_ms = (self.fetch_signing_offset().await?).correct_time(self.get_device_ms());
         Ok(self.build_request(registry_id, (public_key, signer), operations, now_ms))
     }
 
@@ -86,10 +86,10 @@ impl Client {
     /// Applies the operations that `build_operation` returns for the current version of receipt
     /// `id`, and returns its acknowledgment, which may prove a rejection.
     ///
-    /// The version is first one operator's unproved statement. If the ledger proves a version
-    /// conflict, a second request is signed only for a version that the members had when the call
-    /// began. A later version may be another holding or another pledge. A release or an enforcement
-    /// signs only such a version. `build_operation` may be called for versions that are not signed.
+    /// It signs only for a version that existed when the call began, because a later one may be another
+    /// holding or another pledge. Unless an operation ends a pledge, one operator's statement of that
+    /// suffices, and after a proved version conflict it signs once more if the members state another.
+    /// `build_operation` may be called for versions that are not signed.
     pub async fn write_receipt<T: Into<Vec<Operation>>>(
         &self,
         key: &dyn RequestSigner,
@@ -147,17 +147,17 @@ impl Client {
         mut record_request: impl FnMut(&SignedRequest),
         mut proof: Option<&mut ProofRequest<'_>>,
     ) -> Result<Acknowledgment, SubmitError> {
-        let start = CallStart {
-            instant: Instant::now(),
-            device_ms: self.get_device_ms(),
-        };
+        let start = self.build_call_start(self.write_start.unwrap_or_else(Instant::now));
         let build_version = |version| build_operation(VersionedReceipt { id, version }).into();
         let sign_operation =
             |operations| self.sign_operations(key, Signer::Account(account), operations);
-        let is_pledge_end = build_version(0).iter().any(ends_pledge);
-        let version = match is_pledge_end {
-            true => self.fetch_prior_versions(&[id], start).await?[0].unwrap_or(UNPLEDGED_VERSION),
-            false => self.fetch_unverified_version(id).await?,
+        let stated_version = match build_version(0).iter().any(ends_pledge) {
+            true => None,
+            false => self.fetch_stated_versions(&[id], start).await?[0],
+        };
+        let version = match stated_version {
+            Some(version) => version,
+            None => self.fetch_prior_versions(&[id], start).await?[0].unwrap_or(UNPLEDGED_VERSION),
         };
         let is_unmeasured = self.try_confirm_first_write().await;
         let request = match is_unmeasured {
@@ -175,7 +175,7 @@ impl Client {
             result = (self.submit_proved_request(&request, proof.as_deref_mut())).await;
         }
         let acknowledgment = result?;
-        if is_pledge_end || acknowledgment.result.outcome != Outcome::VersionConflict {
+        if stated_version.is_none() || acknowledgment.result.outcome != Outcome::VersionConflict {
             return Ok(acknowledgment);
         }
         let prior = self.fetch_prior_versions(&[id], start).await;
@@ -206,16 +206,5 @@ impl Client {
         let registry_id = self.get_registry_id().await?;
         let request = self.build_request(registry_id, signer, operations, self.get_device_ms());
         self.collect_signature(key, request).await
-    }
-
-    async fn fetch_unverified_version(&self, id: ReceiptId) -> Result<u32, ReadError> {
-        match self
-            .fetch_unverified_json::<Receipt>(&format!("/v1/receipts/{id}"))
-            .await
-        {
-            // The ledger proves that the receipt is unknown.
-            Err(ReadError::Refused(_)) => Ok(0),
-            result => Ok(result?.version),
-        }
     }
 }

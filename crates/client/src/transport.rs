@@ -1,12 +1,15 @@
 //! HTTP calls to one operator, with bounded duration and response size.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::{
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
 use reqwest::{ClientBuilder, NoProxy, Proxy, Url, header, redirect};
-use rustls::crypto::aws_lc_rs;
-use rustls_platform_verifier::BuilderVerifierExt;
+use rustls::{RootCertStore, crypto::aws_lc_rs, pki_types::CertificateDer};
+use rustls_platform_verifier::Verifier;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{sync::Semaphore, time::Instant};
 use vidalia_types::{
@@ -282,14 +285,26 @@ impl Transport {
     }
 }
 
+/// Returns the system's root certificates if `SSL_CERT_FILE` or `SSL_CERT_DIR` hides them from
+/// `Verifier`. Such a variable may be meant for another server, such as the receiver of a webhook.
+fn load_hidden_roots() -> impl Iterator<Item = CertificateDer<'static>> {
+    let is_hidden = openssl_probe::has_ssl_cert_env_vars();
+    (openssl_probe::candidate_cert_dirs().filter(move |_| is_hidden))
+        .flat_map(|path| rustls_native_certs::load_certs_from_paths(None, Some(path)).certs)
+        .filter(|certificate| RootCertStore::empty().add(certificate.clone()).is_ok())
+}
+
 /// By default rustls prefers P-384 to X25519, which costs a server without ML-KEM several times the
 /// CPU time of a handshake.
 fn build_tls_config() -> Result<rustls::ClientConfig, rustls::Error> {
     let mut provider = aws_lc_rs::default_provider();
     (provider.kx_groups).sort_by_key(|group| group.name() == rustls::NamedGroup::secp384r1);
-    Ok(rustls::ClientConfig::builder_with_provider(provider.into())
+    let provider = Arc::new(provider);
+    let verifier = Verifier::new_with_extra_roots(load_hidden_roots(), provider.clone())?;
+    Ok(rustls::ClientConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()?
-        .with_platform_verifier()?
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(verifier))
         .with_no_client_auth())
 }
 

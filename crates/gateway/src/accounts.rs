@@ -11,7 +11,7 @@ use serde::{
 use tokio::task::block_in_place;
 use vidalia_book::Totals;
 use vidalia_client::ProofTarget;
-use vidalia_types::{Account, AccountId, Height, Period};
+use vidalia_types::{Account, AccountId, Height, Period, PledgeLocks};
 use vidalia_verify::iterate_holdings;
 use vidalia_workflows::{
     account_changes::{AccountCursor, AccountPage},
@@ -54,14 +54,14 @@ pub async fn get_account(
 }
 
 /// Serializes as the records of its pages.
-struct SpooledRecords(PageSpool);
+struct SpooledRecords(PageSpool, PledgeLocks);
 
 impl Serialize for SpooledRecords {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut list = serializer.serialize_seq(None)?;
         for page in self.0.iterate_pages() {
             for holding in iterate_holdings(&[page.map_err(S::Error::custom)?]) {
-                list.serialize_element(&ReceiptRecord::new(holding))?;
+                list.serialize_element(&ReceiptRecord::new(holding, &self.1))?;
             }
         }
         list.end()
@@ -77,7 +77,7 @@ pub struct Portfolio {
     /// The position of the first change after this portfolio.
     cursor: String,
     receipt_count: usize,
-    /// The receipts that are pledged to the account, at sites that are not suspended.
+    /// The receipts that are pledged to the account and not locked, at sites that are not suspended.
     collateral_count: usize,
     #[schemars(with = "TotalsSchema")]
     collateral_totals: Totals,
@@ -101,12 +101,16 @@ pub async fn get_portfolio(
     (Path(account), ()): Id<AccountId>,
 ) -> ApiResult<Streamed<Portfolio>> {
     let Streamed(proof, permit) = fetch_portfolio(&gateway, account).await?;
+    let locks = (gateway
+        .client
+        .fetch_pledge_locks(account, &proof.receipts.state))
+    .await?;
     let (mut collateral, mut receipt_count) = (Collateral::new(account), 0);
     let cursor = block_in_place(|| {
         for page in proof.receipts.pages.iterate_pages() {
             let pages = [page?];
             let receipts = iterate_holdings(&pages)
-                .map(|holding| ListedReceipt::from_holding(holding, Some(account)));
+                .map(|holding| ListedReceipt::from_holding(holding, Some(account), &locks));
             collateral.add_receipts(&Vec::from_iter(receipts));
             receipt_count += pages[0].receipts.len();
         }
@@ -120,7 +124,7 @@ pub async fn get_portfolio(
         receipt_count,
         collateral_count: collateral.receipt_count,
         collateral_totals: collateral.totals,
-        receipts: SpooledRecords(proof.receipts.pages),
+        receipts: SpooledRecords(proof.receipts.pages, locks),
     };
     Ok(Streamed(portfolio, permit))
 }

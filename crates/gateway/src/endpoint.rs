@@ -75,10 +75,16 @@ pub fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
     serde_path_to_error::deserialize(&mut source).map_err(|error| error.to_string())
 }
 
+/// An incomplete upload says nothing about the call, which may repeat a committed submission.
+fn build_upload_error(cause: impl std::fmt::Display) -> ApiError {
+    let message = format!("the body did not arrive, so repeat the call: {cause}");
+    ApiError::new(ErrorCode::Unavailable, message)
+}
+
 async fn read_body(request: Request, max_bytes: usize) -> ApiResult<Vec<u8>> {
     let (mut chunks, mut bytes) = (request.into_body().into_data_stream(), Vec::new());
     while let Some(chunk) = chunks.next().await {
-        bytes.extend_from_slice(&chunk.map_err(ApiError::from_malformed)?);
+        bytes.extend_from_slice(&chunk.map_err(build_upload_error)?);
         if bytes.len() > max_bytes {
             // A caller whose upload is cut off would miss the error, and repeat the call.
             let discard_rest = async { while let Some(Ok(_)) = chunks.next().await {} };
@@ -108,9 +114,7 @@ impl<T: DeserializeOwned + JsonSchema + Send + 'static> Input for Body<T> {
     async fn parse_input(request: Request, max_body_bytes: usize) -> ApiResult<Self> {
         let bytes = timeout(BODY_TIMEOUT, read_body(request, max_body_bytes))
             .await
-            .map_err(|_| {
-                ApiError::from_malformed(format!("the body did not arrive within {BODY_TIMEOUT:?}"))
-            })??;
+            .map_err(|_| build_upload_error(format!("the timeout of {BODY_TIMEOUT:?} passed")))??;
         parse_json(&bytes)
             .map(Body)
             .map_err(ApiError::from_malformed)
@@ -221,6 +225,20 @@ mod tests {
     #[derive(Debug, PartialEq, serde::Deserialize)]
     struct Example {
         ids: Vec<u64>,
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn ask_for_repetition_after_an_incomplete_upload() {
+        let failure = std::io::Result::<Vec<u8>>::Err(std::io::ErrorKind::ConnectionReset.into());
+        let stalled = futures_util::stream::pending::<std::io::Result<Vec<u8>>>();
+        for chunks in [
+            stalled.boxed(),
+            futures_util::stream::iter([failure]).boxed(),
+        ] {
+            let request = Request::new(axum::body::Body::from_stream(chunks));
+            let result = Body::<Value>::parse_input(request, 100).await;
+            assert_eq!(result.err().unwrap().code, ErrorCode::Unavailable);
+        }
     }
 
     #[test]

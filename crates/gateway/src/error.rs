@@ -45,7 +45,7 @@ pub enum ErrorCode {
     Overloaded,
     /// 500: the gateway failed, for example to write a file.
     Internal,
-    /// 503: no verified answer arrived. Repeat the call.
+    /// 503: the body or a verified answer did not arrive. Repeat the call.
     Unavailable,
     /// 503: the request may have applied, or may still apply. Repeat the call; do not prepare another.
     OutcomeUnknown,

@@ -5,7 +5,9 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use vidalia_book::Totals;
 use vidalia_client::ProofTarget;
-use vidalia_types::{AccountId, Height, Nonce, Period, Receipt, ReceiptId, queries::Change};
+use vidalia_types::{
+    AccountId, Height, Nonce, Period, PledgeLock, PledgeLocks, Receipt, ReceiptId, queries::Change,
+};
 use vidalia_verify::{BlockProof, Holding, VerifyError};
 use vidalia_workflows::{
     block_proofs::{LiveProofs, prove_live_receipts},
@@ -30,14 +32,18 @@ pub struct ReceiptRecord {
     terms: String,
     /// False while the site is suspended.
     is_site_active: bool,
+    /// In a portfolio and a check of collateral, set if that pledgee has locked the receipt for a deal.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    lock: Option<PledgeLock>,
 }
 
 impl ReceiptRecord {
-    pub fn new(holding: Holding) -> Self {
+    pub fn new(holding: Holding, locks: &PledgeLocks) -> Self {
         Self {
             receipt: *holding.receipt,
             terms: String::from_utf8_lossy(&holding.terms.text.0).into_owned(),
             is_site_active: holding.site.limits.is_active,
+            lock: locks.find_lock(holding.receipt.id),
         }
     }
 }
@@ -68,6 +74,10 @@ pub struct ProvedReceipts {
 
 impl ProvedReceipts {
     pub fn new(proofs: &[BlockProof], nonce: Option<Nonce>) -> Self {
+        Self::with_locks(proofs, nonce, PledgeLocks::NONE)
+    }
+
+    fn with_locks(proofs: &[BlockProof], nonce: Option<Nonce>, locks: &PledgeLocks) -> Self {
         let (time, holdings) = (
             BlockTime::new(proofs, nonce),
             proofs.iter().flat_map(BlockProof::iterate_holdings),
@@ -76,7 +86,7 @@ impl ProvedReceipts {
             height: time.height,
             timestamp_ms: time.timestamp_ms,
             nonce,
-            receipts: Vec::from_iter(holdings.map(ReceiptRecord::new)),
+            receipts: Vec::from_iter(holdings.map(|holding| ReceiptRecord::new(holding, locks))),
             proof: match proofs {
                 [proof] => format_file(proof),
                 _ => format_file(&proofs),
@@ -102,7 +112,10 @@ pub async fn get_receipt(
 ) -> ApiResult<Json<LiveReceipt>> {
     let proof = gateway.reader.read_receipts(&[id], Recency::Live).await?;
     Ok(Json(LiveReceipt {
-        record: ReceiptRecord::new(proof.find_holding(id).expect("the proof has the receipt")),
+        record: ReceiptRecord::new(
+            proof.find_holding(id).expect("the proof has the receipt"),
+            PledgeLocks::NONE,
+        ),
         height: proof.block.record.height,
         timestamp_ms: proof.block.record.timestamp_ms,
     }))
@@ -177,6 +190,7 @@ pub struct CheckResult {
 
 fn check_holdings(
     live: &LiveProofs,
+    locks: &PledgeLocks,
     check_holding: impl Fn(Holding) -> Result<(), VerifyError>,
 ) -> Verdict<CheckResult> {
     let holdings = live.proofs.iter().flat_map(BlockProof::iterate_holdings);
@@ -189,7 +203,7 @@ fn check_holdings(
         })
     }));
     let is_passed = problems.is_empty();
-    let state = ProvedReceipts::new(&live.proofs, Some(live.nonce));
+    let state = ProvedReceipts::with_locks(&live.proofs, Some(live.nonce), locks);
     Verdict {
         is_success: is_passed,
         body: CheckResult {
@@ -206,9 +220,15 @@ pub async fn check_collateral(
     Body(input): Body<CollateralInput>,
 ) -> ApiResult<Verdict<CheckResult>> {
     let live = prove_listed_receipts(&gateway, &input.receipts, None).await?;
-    let mut verdict = check_holdings(&live, |holding| holding.check_collateral(input.pledgee));
+    let locks = (gateway
+        .client
+        .fetch_block_locks(input.pledgee, &live.proofs))
+    .await?;
+    let mut verdict = check_holdings(&live, &locks, |holding| {
+        holding.check_unlocked_collateral(input.pledgee, &locks)
+    });
     let holdings = live.proofs.iter().flat_map(BlockProof::iterate_holdings);
-    let collateral = BatchReport::new(holdings, Some(input.pledgee)).collateral;
+    let collateral = BatchReport::new(holdings, Some(input.pledgee), &locks).collateral;
     verdict.body.collateral_totals = collateral.map(|collateral| collateral.totals);
     Ok(verdict)
 }
@@ -218,7 +238,7 @@ pub async fn check_unencumbered(
     Body(input): Body<UnencumberedInput>,
 ) -> ApiResult<Verdict<CheckResult>> {
     let live = prove_listed_receipts(&gateway, &input.receipts, None).await?;
-    Ok(check_holdings(&live, |holding| {
+    Ok(check_holdings(&live, PledgeLocks::NONE, |holding| {
         holding.check_unencumbered(input.holder)
     }))
 }

@@ -8,8 +8,8 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_types::{
     Appointment, Block, BlsPublicKey, Committee, EncryptionKey, Epoch, Exclusions, Genesis, Hash,
-    Height, LeaderSchedule, OperatorId, OperatorIdentity, Outcome, PublicKey, PublicSharing,
-    RegistryId, Rules, SiteDefinition, SiteId, SiteLimits, decode,
+    Height, LeaderSchedule, OperatorId, OperatorIdentity, Outcome, Period, PublicKey,
+    PublicSharing, RegistryId, Rules, SiteDefinition, SiteId, SiteLimits, decode,
 };
 
 use crate::{
@@ -92,6 +92,9 @@ pub(crate) struct State {
     /// From protocol version 4, the last members that have left, oldest first. They are the last leaf.
     #[borsh(skip)]
     pub former_members: Arc<Vec<OperatorIdentity>>,
+    /// From protocol version 5, the period of each site's last suspension. It precedes `extension`.
+    #[borsh(skip)]
+    pub suspension_periods: Arc<BTreeMap<SiteId, Period>>,
 }
 
 impl State {
@@ -148,6 +151,11 @@ pub struct Governance {
 }
 
 impl Governance {
+    /// Returns the period of each site's last suspension since protocol version 5, which may have ended.
+    pub fn get_suspension_periods(&self) -> &BTreeMap<SiteId, Period> {
+        &self.state.suspension_periods
+    }
+
     pub fn get_former_members(&self) -> &[OperatorIdentity] {
         &self.state.former_members
     }
@@ -172,6 +180,7 @@ impl Governance {
             proposals: Vec::new(),
             extension: StateExtension::default(),
             former_members: Arc::default(),
+            suspension_periods: Arc::default(),
         };
         state.update_operators();
         state.start_ceremony(0);

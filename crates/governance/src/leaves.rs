@@ -64,13 +64,12 @@ impl Governance {
             assert_eq!(state.extension, StateExtension::default(), "version 1");
             return encode(&(format, state));
         }
-        encode(&(
-            format,
-            state,
-            self.rules,
-            self.scheduled_rules,
-            &state.extension,
-        ))
+        let mut leaf = encode(&(format, state, self.rules, self.scheduled_rules));
+        if format >= ProtocolVersion::V5 {
+            leaf.extend(encode(&state.suspension_periods));
+        }
+        leaf.extend(encode(&state.extension));
+        leaf
     }
 
     fn encode_former_members(&self) -> Option<Vec<u8>> {
@@ -142,8 +141,13 @@ impl Governance {
             if format == ProtocolVersion::V1 {
                 let rules = genesis.get_initial_rules();
                 (decode(bytes)?, rules, rules, StateExtension::default())
-            } else {
+            } else if format < ProtocolVersion::V5 {
                 decode(bytes)?
+            } else {
+                let (mut state, rules, scheduled_rules, periods, extension): (State, _, _, _, _) =
+                    decode(bytes)?;
+                state.suspension_periods = periods;
+                (state, rules, scheduled_rules, extension)
             };
         state.extension = extension;
         let (first_leaves, mut leaves) = leaves

@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
 };
 
-use vidalia_types::{Hash, OperatorId, Outcome, ProtocolVersion, encode};
+use vidalia_types::{Hash, OperatorId, Outcome, Period, ProtocolVersion, encode};
 
 use crate::{
     Change, Governance, GovernanceError, Proposal, SiteTable,
@@ -255,7 +255,7 @@ impl Governance {
         if has_quorum {
             let state = proposals.remove(index);
             let status = self
-                .apply_proposal(&self.decode_blob(&id), sites)
+                .apply_proposal(now_ms, &self.decode_blob(&id), sites)
                 .map_or_else(ProposalStatus::Failed, |()| ProposalStatus::Applied);
             append_closed(&mut self.edit_state().proposals, state, status);
         }
@@ -314,6 +314,7 @@ impl Governance {
 
     fn apply_proposal(
         &mut self,
+        now_ms: u64,
         proposal: &Proposal,
         sites: &mut dyn SiteTable,
     ) -> Result<(), Outcome> {
@@ -324,6 +325,13 @@ impl Governance {
             .verify_identity_signatures()
             .map_err(|error| GovernanceError::from(error).get_outcome())?;
         self.apply_change(&proposal.change, sites)?;
+        if let Change::SiteLimits { site, limits } = proposal.change
+            && !limits.is_active
+            && self.rules.has_version(ProtocolVersion::V5)
+        {
+            let periods = Arc::make_mut(&mut self.edit_state().suspension_periods);
+            periods.insert(site, Period::from_timestamp(now_ms));
+        }
         let stale_ids: BTreeSet<_> = (self.state.proposals.iter().map(|state| state.id))
             .filter(|id| {
                 (self.decode_blob::<Proposal>(id).change).is_superseded_by(&proposal.change)

@@ -15,6 +15,7 @@ use crate::{
     LedgerError, LedgerReader, LedgerResult,
     counts::{CountsView, PendingCounts, build_counts_tree},
     execution::Execution,
+    queries::LockLog,
     retired::RetiredFiles,
     shared_state::{LedgerContext, SharedState},
     signer_keys::SignerKeys,
@@ -75,6 +76,10 @@ impl Ledger {
                     (summary.height, summary.timestamp_ms),
                     tables.accounts.get_records(),
                     system.table.clone(),
+                )),
+                pledge_locks: RwLock::new(LockLog::new(
+                    summary.height,
+                    &tables.extensions.table.list_locked_deals(),
                 )),
                 tables: RwLock::new(tables),
                 window: RwLock::new(window),
@@ -212,6 +217,8 @@ impl Ledger {
         tables.receipts.sort_changes();
         self.pending_counts.update(&tables.receipts, savepoint);
         tables.record_changes(block);
+        (self.shared.pledge_locks.write())
+            .record_block(block, tables.extensions.table.iterate_changed_deals());
         self.terms_store.append(&tables.commit())?;
         self.system.table = tables.extensions.table.get_view().clone();
         self.shared.signer_keys.write().system_table = self.system.table.clone();

@@ -7,7 +7,7 @@ use vidalia_storage::{FileSystem, TermsReader};
 use vidalia_types::Genesis;
 
 use crate::{
-    counts::CountsTree, recent_states::RecentStates, retired::RetiredFiles,
+    counts::CountsTree, queries::LockLog, recent_states::RecentStates, retired::RetiredFiles,
     signer_keys::SignerKeys, tables::Tables, views::ViewList, window::ResultWindow,
 };
 
@@ -28,6 +28,7 @@ pub(crate) struct SharedState {
     pub(crate) window: RwLock<ResultWindow>,
     pub(crate) counts: RwLock<CountsTree>,
     pub(crate) signer_keys: RwLock<SignerKeys>,
+    pub(crate) pledge_locks: RwLock<LockLog>,
     pub(crate) views: Mutex<ViewList>,
     pub(crate) block_proofs: RecentStates,
     pub(crate) terms: TermsReader,

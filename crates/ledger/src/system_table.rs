@@ -310,6 +310,21 @@ impl SystemTable {
         Some(self.indexes.receipt_deals.range(range).next()?.1)
     }
 
+    /// Iterates over the committed and the current record of each deal with an uncommitted change.
+    pub(crate) fn iterate_changed_deals(&self) -> impl Iterator<Item = [Option<&DealRecord>; 2]> {
+        let ids = self.journal.iter().filter_map(|(key, _)| match key {
+            SystemKey::Deal(id) => Some(*id),
+            _ => None,
+        });
+        BTreeSet::from_iter(ids).into_iter().map(|id| {
+            let committed = self.committed.find_record(SystemKey::Deal(id));
+            [
+                committed.and_then(SystemRecord::as_deal),
+                self.find_deal(id),
+            ]
+        })
+    }
+
     pub(crate) fn list_locked_deals(&self) -> Vec<DealRecord> {
         let deals = self.records.values().filter_map(|record| record.as_deal());
         Vec::from_iter(deals.filter(|deal| !deal.get_locks().is_empty()).cloned())

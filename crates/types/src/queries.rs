@@ -92,6 +92,32 @@ pub struct AnswerDigest {
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
 pub struct SuspendedSites {
     pub sites: Vec<crate::SiteId>,
+    /// The last suspension of each site since protocol version 5, which may have ended.
+    #[serde(default)]
+    pub suspensions: Vec<Suspension>,
+}
+
+/// A suspension that began in `period`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
+pub struct Suspension {
+    pub site: crate::SiteId,
+    pub period: crate::Period,
+}
+
+impl SuspendedSites {
+    /// Iterates over the sites whose last suspension began after period `start`, and by period `end`.
+    pub fn iterate_recent_sites(
+        &self,
+        start: Option<crate::Period>,
+        end: Option<crate::Period>,
+    ) -> impl Iterator<Item = crate::SiteId> {
+        let is_recent =
+            move |period| start.is_some_and(|start| start < period) && Some(period) <= end;
+        (self.suspensions.iter())
+            .filter(move |entry| is_recent(entry.period))
+            .map(|entry| entry.site)
+    }
 }
 
 /// Selects a page of ids.

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use vidalia_types::{
-    AccountId, Checkpoint, Hash, Receipt, ReceiptId, ReceiptProof, Site, SiteProof, StateSummary,
-    Terms, TreeHead, encode, hash_leaf,
+    AccountId, Checkpoint, Hash, PledgeLocks, Receipt, ReceiptId, ReceiptProof, Site, SiteProof,
+    StateSummary, Terms, TreeHead, encode, hash_leaf,
 };
 
 use crate::{
@@ -54,6 +54,17 @@ impl Holding<'_> {
     pub fn check_collateral(&self, pledgee: AccountId) -> Result<(), VerifyError> {
         check_receipt_accounts(self.receipt, None, Some(pledgee))?;
         self.check_site()
+    }
+
+    /// Like [`Holding::check_collateral`], and refuses a pledge in `locks`, which no receipt shows.
+    pub fn check_unlocked_collateral(
+        &self,
+        pledgee: AccountId,
+        locks: &PledgeLocks,
+    ) -> Result<(), VerifyError> {
+        self.check_collateral(pledgee)?;
+        (locks.find_lock(self.receipt.id))
+            .map_or(Ok(()), |lock| Err(VerifyError::LockedPledge(lock)))
     }
 
     /// Checks that `holder` can sell the receipt, and that its site is not suspended.

@@ -1,7 +1,8 @@
 //! The reasons for which verification fails.
 
 use vidalia_types::{
-    AccountId, Height, Period, PublicKey, ReceiptId, ReceiptStatus, RequestId, SiteId, StateRoot,
+    AccountId, Height, Period, PledgeLock, PublicKey, ReceiptId, ReceiptStatus, RequestId, SiteId,
+    StateRoot,
     limits::{FORMAT_VERSION, MAX_CLOCK_LEAD_MS},
 };
 
@@ -51,6 +52,12 @@ pub enum VerifyError {
     },
     #[error("expected no pledgee, got {actual}")]
     Encumbered { actual: AccountId },
+    #[error(
+        "the pledgee has locked it for deal {}, and can neither release nor enforce it until the Unix time {} ms",
+        .0.deal,
+        .0.deadline_ms
+    )]
+    LockedPledge(PledgeLock),
     #[error("expected the signing key {expected}, got {actual}")]
     WrongKey {
         expected: PublicKey,
@@ -149,7 +156,7 @@ impl VerifyError {
             Self::WrongRequest { .. } => "wrong_request",
             Self::WrongHolder { .. } => "wrong_holder",
             Self::WrongPledgee { .. } => "wrong_pledgee",
-            Self::Encumbered { .. } => "encumbered",
+            Self::Encumbered { .. } | Self::LockedPledge(_) => "encumbered",
             Self::WrongKey { .. } => "wrong_key",
             Self::WrongRecoveryKey { .. } => "wrong_recovery_key",
             Self::RetiredReceipt { .. } => "retired_receipt",

@@ -140,7 +140,11 @@ impl Title {
             holder: AccountId((current.id.0 % u64::from(state.account_count)) as u32),
             pledgee: None,
             version: 0,
-            status: ReceiptStatus::Active,
+            // A generated receipt may be retired from the start, and then has no later version.
+            status: match current.version {
+                0 => current.status,
+                _ => ReceiptStatus::Active,
+            },
             ..current
         });
         let mut records = Vec::from_iter(generated.map(|receipt| (0, receipt)));

@@ -123,6 +123,18 @@ impl AccountTracker {
         }))
     }
 
+    /// Like `apply_suspended_sites`. The `recent` sites have been suspended since the last call, so each
+    /// of them that is active again gets both changes.
+    pub fn apply_site_history(
+        &mut self,
+        suspended: &BTreeSet<SiteId>,
+        recent: impl Iterator<Item = SiteId>,
+    ) -> Vec<SiteChange> {
+        let mut changes = self.apply_suspended_sites(&recent.chain(suspended.clone()).collect());
+        changes.extend(self.apply_suspended_sites(suspended));
+        changes
+    }
+
     /// Returns the filter that selects the next change of every tracked receipt. With more than
     /// `MAX_FILTER_PLEDGEES` pledgees, it selects all changes.
     pub fn build_filter(&self) -> ChangeFilter {
@@ -190,7 +202,9 @@ impl AccountTracker {
             None => change.kind == ChangeKind::Issue || change.signer != self.account,
         };
         self.gaps.extend(change.receipt.filter(|_| !is_consecutive));
-        if let Some(previous) = known.or_else(|| build_template(change)) {
+        // A release does not name the holder, and its signer has no right in the receipt afterwards.
+        let template = || build_template(change).filter(|_| change.kind != ChangeKind::Release);
+        if let Some(previous) = known.or_else(template) {
             let receipts = iterate_changed_receipts(previous, change)
                 .filter(|receipt| is_in_portfolio(receipt, self.account));
             (self.receipts).extend(receipts.map(|receipt| (receipt.id, receipt)));
@@ -253,6 +267,21 @@ mod tests {
         assert_eq!(apply(&[0, 1]), [build_change(false)]);
         assert_eq!(apply(&[0]), []);
         assert_eq!(apply(&[]), [build_change(true)]);
+    }
+
+    #[test]
+    fn track_nothing_after_the_release_of_an_unknown_receipt() {
+        let build_change = |kind, signer: u32| -> Change {
+            serde_json::from_value(serde_json::json!({
+                "cursor": 0, "height": 0, "timestamp_ms": 0, "request_id": "00".repeat(32),
+                "kind": kind, "signer": signer, "receipt": 1, "version": 2,
+                "site": 0, "commodity": 0, "quantity": 1, "unit": "gram", "terms_index": 0,
+            }))
+            .unwrap()
+        };
+        let mut tracker = build_tracker(0);
+        assert!(tracker.apply_change(&build_change("release", 0)));
+        assert!(!tracker.apply_change(&build_change("enforce", 12)));
     }
 
     #[test]

@@ -11,7 +11,7 @@ use vidalia_client::{Client, ProofTarget, ReadError, TrackedReceipts};
 use vidalia_types::{
     AccountId, Height, Period, Receipt, SiteId,
     api::{ErrorCode, ErrorResponse},
-    queries::{Change, get_cursor_height},
+    queries::{Change, SuspendedSites, get_cursor_height},
 };
 use vidalia_verify::AccountTracker;
 
@@ -46,6 +46,7 @@ pub struct SiteStanding {
 pub struct AccountPage {
     /// In order of execution.
     pub changes: Vec<Change>,
+    /// Up to the newest checkpoint. A site's suspension precedes its resumption.
     pub site_changes: Vec<SiteStanding>,
     /// This page and the earlier ones have every change up to this block.
     pub height: Height,
@@ -94,6 +95,24 @@ impl AccountCursor {
         AccountTracker::new(self.account, self.feed_cursor, self.period, receipts)
     }
 
+    /// Returns the changes of standing up to `list`, which is of `period`, and the suspended sites.
+    fn compare_sites(
+        &self,
+        list: &SuspendedSites,
+        period: Period,
+    ) -> (Vec<SiteStanding>, BTreeSet<SiteId>) {
+        let current = BTreeSet::from_iter(list.sites.iter().copied());
+        let mut affected = &self.suspended_sites | &current;
+        affected.extend(list.iterate_recent_sites(self.period, Some(period)));
+        let suspensions = (affected.difference(&self.suspended_sites)).map(|site| (*site, false));
+        let resumptions = affected.difference(&current).map(|site| (*site, true));
+        let changes = suspensions.chain(resumptions);
+        (
+            Vec::from_iter(changes.map(|(site, is_active)| SiteStanding { site, is_active })),
+            current,
+        )
+    }
+
     /// Waits up to 5 s until a change may follow.
     pub async fn wait_for_change(&self, client: &Client) {
         if !self.is_behind {
@@ -116,6 +135,11 @@ impl AccountCursor {
             self.build_tracker(),
             client.fetch_height_and_period(target).await?,
         );
+        // Another client may have read the previous page at a later checkpoint.
+        let (site_changes, suspended_sites) = match end.1.filter(|_| end.1 >= self.period) {
+            Some(period) => self.compare_sites(&client.fetch_suspensions(period).await?, period),
+            None => (Vec::new(), self.suspended_sites.clone()),
+        };
         let changes = match client
             .advance_tracker(
                 &mut tracker,
@@ -135,18 +159,9 @@ impl AccountCursor {
         let next_height = get_cursor_height(tracker.cursor);
         let is_behind = next_height <= end.0;
         let has_more = is_behind || self.is_behind;
-        // Only after a current checkpoint is this list never older than the previous one.
-        let suspended_sites = match has_more {
-            true => self.suspended_sites.clone(),
-            false => client.fetch_suspended_sites().await?,
-        };
-        let changed_sites = suspended_sites.symmetric_difference(&self.suspended_sites);
         let page = AccountPage {
             changes,
-            site_changes: Vec::from_iter(changed_sites.map(|&site| SiteStanding {
-                site,
-                is_active: !suspended_sites.contains(&site),
-            })),
+            site_changes,
             height: Height(next_height.0.saturating_sub(1)),
             has_more,
         };

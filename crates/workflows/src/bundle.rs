@@ -195,8 +195,8 @@ pub fn build_reference(text: &str) -> Result<Operation, WorkflowError> {
     }
 }
 
-/// Returns the operations of `steps`. A step that ends a pledge and names no version ends only one
-/// that existed at `started_at`.
+/// Returns the operations of `steps`. A step that names no version applies only to the holding or the
+/// pledge that existed at `started_at`.
 pub async fn plan_bundle(
     client: &Client,
     steps: &[Step],
@@ -238,6 +238,16 @@ pub async fn plan_bundle_from_records(
             version,
             ..*receipt
         });
+    }
+    let holdings = (steps.iter().zip(&proved))
+        .filter(|(step, _)| step.version.is_none() && !records.contains_key(&step.receipt));
+    let holdings = Vec::from_iter(holdings.map(|(_, (receipt, _))| *receipt));
+    let versioned = holdings
+        .iter()
+        .map(|&Receipt { id, version, .. }| VersionedReceipt { id, version });
+    let versions = (client.fetch_start_versions(&Vec::from_iter(versioned), started_at)).await?;
+    for (receipt, version) in holdings.into_iter().zip(versions) {
+        records.insert(receipt.id, Receipt { version, ..receipt });
     }
     let mut bundle = Bundle::default();
     for (step, (receipt, terms)) in steps.iter().zip(proved) {

@@ -172,6 +172,22 @@ impl Claim {
         self.holder.filter(|_| self.is_unencumbered)
     }
 
+    /// Returns the option that requires a proof that the site is not suspended.
+    pub fn find_site_option(&self) -> Option<&'static str> {
+        match self {
+            Self {
+                is_unencumbered: true,
+                ..
+            } => Some("unencumbered"),
+            Self {
+                pledgee: Some(_),
+                at_ms: None,
+                ..
+            } => Some("pledgee"),
+            _ => None,
+        }
+    }
+
     pub(crate) fn get_freshness(&self, now_ms: u64) -> Freshness {
         (self.period).map_or(Freshness::Current { now_ms }, Freshness::Period)
     }

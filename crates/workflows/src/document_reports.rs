@@ -7,8 +7,8 @@ use serde::{
     ser::{self, SerializeSeq},
 };
 use vidalia_types::{
-    Account, AccountId, BlockRecord, Checkpoint, Height, Period, Receipt, ReceiptId, ReceiptProof,
-    RequestBody, RequestResult, StateRoot, queries::Change,
+    Account, AccountId, BlockRecord, Checkpoint, Height, Period, PledgeLocks, Receipt, ReceiptId,
+    ReceiptProof, RequestBody, RequestResult, StateRoot, queries::Change,
 };
 use vidalia_verify::{BatchProof, BlockProof, ExecutedRequest, Title, iterate_holdings};
 
@@ -19,8 +19,8 @@ use crate::{
     verification::VerifiedDocument,
 };
 
-const SITE_WARNING: &str = "NOT A COLLATERAL CHECK: this proof does not show whether the site is \
-    suspended; use `vidalia collateral`";
+const SITE_WARNING: &str = "NOT A COLLATERAL CHECK: this proof does not show whether the site was \
+    suspended at that time";
 
 /// `content` as of a checkpoint.
 #[derive(Debug, Serialize)]
@@ -49,9 +49,13 @@ impl<'a> CheckpointReport<ReceiptReport<'a>> {
 }
 
 impl<'a> CheckpointReport<BatchReport<'a>> {
-    pub fn from_batch_proof(proof: &'a BatchProof, pledgee: Option<AccountId>) -> Self {
+    pub fn from_batch_proof(
+        proof: &'a BatchProof,
+        pledgee: Option<AccountId>,
+        locks: &PledgeLocks,
+    ) -> Self {
         Self::new(
-            BatchReport::new(proof.iterate_holdings(), pledgee),
+            BatchReport::new(proof.iterate_holdings(), pledgee, locks),
             &proof.checkpoint,
         )
     }
@@ -72,12 +76,17 @@ pub struct BlockReport<'a> {
 impl<'a> BlockReport<'a> {
     /// `proofs` are verified for the `receipt`, `pledgee` and `nonce` of `claim`.
     pub fn new(proofs: &'a [BlockProof], claim: &Claim) -> Self {
+        Self::with_locks(proofs, claim, PledgeLocks::NONE)
+    }
+
+    /// Like `new`, with the `locks` of that pledgee.
+    pub fn with_locks(proofs: &'a [BlockProof], claim: &Claim, locks: &PledgeLocks) -> Self {
         let iterate_holdings = || proofs.iter().flat_map(BlockProof::iterate_holdings);
         let find_holding = |id: ReceiptId| iterate_holdings().find(|item| item.receipt.id == id);
         Self {
             subject: (claim.receipt.and_then(find_holding))
                 .map(|holding| ReceiptReport::new(holding.receipt, holding.terms)),
-            receipts: BatchReport::new(iterate_holdings(), claim.pledgee),
+            receipts: BatchReport::new(iterate_holdings(), claim.pledgee, locks),
             time: BlockTime::new(proofs, claim.nonce),
         }
     }
@@ -137,7 +146,7 @@ impl<'a> TitleReport<'a> {
 
 /// The receipts of a portfolio, which are read page by page.
 #[derive(Debug)]
-pub struct PortfolioReceipts<'a>(&'a SpooledPortfolio);
+pub struct PortfolioReceipts<'a>(&'a SpooledPortfolio, &'a PledgeLocks);
 
 impl PortfolioReceipts<'_> {
     /// Calls `visit` with the receipts of each page. `convert_error` gets a failure to read one.
@@ -148,7 +157,9 @@ impl PortfolioReceipts<'_> {
     ) -> Result<(), E> {
         self.0.receipts.pages.iterate_pages().try_for_each(|page| {
             let pages = [page.map_err(&convert_error)?];
-            visit(&BatchReport::new(iterate_holdings(&pages), Some(self.0.account)).receipts)
+            visit(
+                &BatchReport::new(iterate_holdings(&pages), Some(self.0.account), self.1).receipts,
+            )
         })
     }
 }
@@ -175,8 +186,12 @@ pub struct PortfolioReport<'a> {
 }
 
 impl<'a> PortfolioReport<'a> {
-    pub fn new(proof: &'a SpooledPortfolio) -> io::Result<Self> {
-        let (receipts, mut collateral) = (PortfolioReceipts(proof), Collateral::new(proof.account));
+    /// `locks` are those of the account.
+    pub fn new(proof: &'a SpooledPortfolio, locks: &'a PledgeLocks) -> io::Result<Self> {
+        let (receipts, mut collateral) = (
+            PortfolioReceipts(proof, locks),
+            Collateral::new(proof.account),
+        );
         receipts.visit_pages(io::Error::from, |page| {
             collateral.add_receipts(page);
             Ok(())
@@ -256,7 +271,7 @@ pub struct DocumentReport<'a> {
     pub kind: DocumentKind,
     #[serde(flatten)]
     pub content: DocumentContent<'a>,
-    /// Set if the claim names a pledgee. It is false if the document does not include the site.
+    /// Set if the claim names a pledgee. It is false for a past time, at which no proof shows the site.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub collateral_verified: Option<bool>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -265,11 +280,9 @@ pub struct DocumentReport<'a> {
 
 impl<'a> DocumentReport<'a> {
     pub fn new(document: &'a VerifiedDocument, claim: &Claim) -> io::Result<Self> {
-        let kind = document.get_kind();
-        let has_site = matches!(kind, DocumentKind::Batch | DocumentKind::Block);
-        let collateral_verified = claim.pledgee.map(|_| has_site);
+        let collateral_verified = claim.pledgee.map(|_| claim.at_ms.is_none());
         Ok(Self {
-            kind,
+            kind: document.get_kind(),
             content: DocumentContent::new(document, claim)?,
             collateral_verified,
             warning: (collateral_verified == Some(false)).then_some(SITE_WARNING),
@@ -289,8 +302,12 @@ impl<'a> DocumentContent<'a> {
                 receipt,
                 time_ms,
             } => Self::Title(TitleReport::from_past_receipt(title, receipt, *time_ms)),
-            Portfolio(proof) => Self::Portfolio(PortfolioReport::new(proof)?),
-            Batch(proof) => Self::Batch(CheckpointReport::from_batch_proof(proof, claim.pledgee)),
+            Portfolio(proof) => Self::Portfolio(PortfolioReport::new(proof, PledgeLocks::NONE)?),
+            Batch(proof) => Self::Batch(CheckpointReport::from_batch_proof(
+                proof,
+                claim.pledgee,
+                PledgeLocks::NONE,
+            )),
             Block(proofs) => Self::Block(BlockReport::new(proofs, claim)),
             Request(proof) => Self::Request(RequestReport::new(&proof.request)),
             Acknowledgment(acknowledgment) => Self::Acknowledgment(ResultReport::new(

@@ -5,8 +5,8 @@ use std::borrow::Cow;
 use serde::Serialize;
 use vidalia_book::Totals;
 use vidalia_types::{
-    AccountId, Acknowledgment, CommodityId, Height, Mass, Nonce, Outcome, Period, Receipt,
-    ReceiptId, RequestId, Site, SiteId, SiteLimits, Terms, Unit,
+    AccountId, Acknowledgment, CommodityId, Height, Mass, Nonce, Outcome, Period, PledgeLock,
+    PledgeLocks, Receipt, ReceiptId, RequestId, Site, SiteId, SiteLimits, Terms, Unit,
 };
 use vidalia_verify::{BlockProof, Holding};
 
@@ -126,6 +126,9 @@ pub struct ListedReceipt<'a> {
     /// Set if the list is checked for a pledgee.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub is_collateral: Option<bool>,
+    /// Set if that pledgee has locked the receipt.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lock: Option<PledgeLock>,
 }
 
 impl<'a> ListedReceipt<'a> {
@@ -136,6 +139,7 @@ impl<'a> ListedReceipt<'a> {
             raw_terms: &terms.text.0,
             is_site_active: None,
             is_collateral: None,
+            lock: None,
         }
     }
 }
@@ -169,10 +173,17 @@ fn add_quantity(totals: &mut Totals, commodity: CommodityId, quantity: u64, unit
 }
 
 impl<'a> ListedReceipt<'a> {
-    pub fn from_holding(holding: Holding<'a>, pledgee: Option<AccountId>) -> Self {
+    /// `locks` are those of `pledgee`.
+    pub fn from_holding(
+        holding: Holding<'a>,
+        pledgee: Option<AccountId>,
+        locks: &PledgeLocks,
+    ) -> Self {
         Self {
             is_site_active: Some(holding.site.limits.is_active),
-            is_collateral: pledgee.map(|pledgee| holding.check_collateral(pledgee).is_ok()),
+            is_collateral: pledgee
+                .map(|pledgee| holding.check_unlocked_collateral(pledgee, locks).is_ok()),
+            lock: locks.find_lock(holding.receipt.id),
             ..Self::new(holding.receipt, holding.terms)
         }
     }
@@ -204,9 +215,13 @@ impl Collateral {
 }
 
 impl<'a> BatchReport<'a> {
-    pub fn new(holdings: impl Iterator<Item = Holding<'a>>, pledgee: Option<AccountId>) -> Self {
+    pub fn new(
+        holdings: impl Iterator<Item = Holding<'a>>,
+        pledgee: Option<AccountId>,
+        locks: &PledgeLocks,
+    ) -> Self {
         let receipts =
-            Vec::from_iter(holdings.map(|item| ListedReceipt::from_holding(item, pledgee)));
+            Vec::from_iter(holdings.map(|item| ListedReceipt::from_holding(item, pledgee, locks)));
         let mut collateral = pledgee.map(Collateral::new);
         (collateral.iter_mut()).for_each(|collateral| collateral.add_receipts(&receipts));
         Self {
@@ -239,9 +254,10 @@ impl<T> CollateralReport<T> {
         receipts: T,
         holdings: impl Iterator<Item = Holding<'a>>,
         pledgee: AccountId,
+        locks: &PledgeLocks,
     ) -> Self {
         let problems = Vec::from_iter(holdings.filter_map(|holding| {
-            let error = holding.check_collateral(pledgee).err()?;
+            let error = holding.check_unlocked_collateral(pledgee, locks).err()?;
             Some(CollateralProblem {
                 receipt: holding.receipt.id,
                 code: error.get_code(),

@@ -79,8 +79,8 @@ impl VerifiedDocument {
 /// Verifies the JSON of `input` at the Unix time `now_ms`. Of a list, it verifies the proof of
 /// `claim.request`, `claim.site` or `claim.receipt`, or else all. A portfolio may have any size.
 ///
-/// `site_document` is the JSON of the site proof that accompanies a receipt proof. Only
-/// `claim.is_unencumbered` uses it, and refuses a receipt proof without it.
+/// `site_document` is the JSON of the site proof that accompanies a receipt or title proof. A claim with
+/// [`Claim::find_site_option`] fails without it.
 pub fn verify_document(
     verifier: &Verifier,
     mut input: impl Read,
@@ -123,9 +123,9 @@ fn require_option<T>(kind: DocumentKind, option: &'static str, subject: Option<T
     Ok(subject.ok_or(ClaimError::MissingOption { kind, option })?)
 }
 
-fn build_site_error(&Receipt { id, site, .. }: &Receipt) -> VerifyError {
+fn build_site_error(&Receipt { id, site, .. }: &Receipt, option: &str) -> VerifyError {
     VerifyError::Incomplete(format!(
-        "--unencumbered requires a proof of site {site} at the checkpoint of receipt {id}; run \
+        "--{option} requires a proof of site {site} at the checkpoint of receipt {id}; run \
          `vidalia prove --receipt {id} --output FILE` and keep FILE.site beside FILE, or add --block \
          for a single file"
     ))
@@ -140,7 +140,7 @@ impl DocumentCheck<'_> {
             DocumentKind::Receipt => {
                 let (expectation, proof) = (self.build_expectation(kind)?, parse_document(bytes)?);
                 verifier.verify_receipt_proof(&proof, &expectation)?;
-                self.check_seller(&proof)?;
+                self.check_site(&proof)?;
                 VerifiedDocument::Receipt(proof.into())
             }
             DocumentKind::Title => self.verify_title(bytes)?,
@@ -187,36 +187,36 @@ impl DocumentCheck<'_> {
         Ok(VerifiedDocument::Portfolio(portfolio.into()))
     }
 
-    /// Applies `claim.is_unencumbered` to the verified `proof` and to its site at the same checkpoint.
-    fn check_seller(&self, proof: &ReceiptProof) -> Result<(), VerifyError> {
-        let Some(holder) = self.claim.get_seller() else {
+    /// Applies the claim to the verified `proof` and to its site at the same checkpoint, if it needs that.
+    fn check_site(&self, proof: &ReceiptProof) -> Result<()> {
+        let Some(option) = self.claim.find_site_option() else {
             return Ok(());
         };
         let (receipt, checkpoint) = (&proof.receipt, &proof.checkpoint);
-        check_unencumbered(receipt, holder)?;
-        let site_proof: SiteProof = parse_document(
-            self.site_document
-                .ok_or_else(|| build_site_error(receipt))?,
-        )?;
+        (self.claim.get_seller()).map_or(Ok(()), |holder| check_unencumbered(receipt, holder))?;
+        let build_error = || build_site_error(receipt, option);
+        let site_proof: SiteProof = parse_document(self.site_document.ok_or_else(build_error)?)?;
         if (site_proof.leaf.id, &site_proof.checkpoint) != (receipt.site, checkpoint) {
-            return Err(build_site_error(receipt));
+            return Err(build_error().into());
         }
         let key = self.verifier.get_group_key();
         verify_site_proof(key, &site_proof, receipt.site, self.freshness)?;
         let (terms, site) = (&proof.terms, &site_proof.leaf);
-        Holding {
-            receipt,
-            terms,
-            site,
-        }
-        .check_unencumbered(holder)
+        self.check_holdings(
+            [Holding {
+                receipt,
+                terms,
+                site,
+            }]
+            .into_iter(),
+        )
     }
 
-    /// Fails under `claim.is_unencumbered`, because a title does not prove the site of `receipt`.
+    /// Fails under `claim.is_unencumbered`, because no proof shows the site of the past record `receipt`.
     fn refuse_title_seller(&self, receipt: &Receipt) -> Result<(), VerifyError> {
         self.claim.get_seller().map_or(Ok(()), |holder| {
             check_unencumbered(receipt, holder)?;
-            Err(build_site_error(receipt))
+            Err(build_site_error(receipt, "unencumbered"))
         })
     }
 
@@ -225,7 +225,7 @@ impl DocumentCheck<'_> {
         let proof = parse_large_document(bytes)?;
         let Some(time_ms) = self.claim.at_ms else {
             let title = self.verifier.verify_title_proof(proof, &expectation)?;
-            self.refuse_title_seller(&title.proof.current.receipt)?;
+            self.check_site(&title.proof.current)?;
             return Ok(VerifiedDocument::Title(title.into()));
         };
         let (title, receipt) = (self.verifier).verify_title_at(proof, &expectation, time_ms)?;

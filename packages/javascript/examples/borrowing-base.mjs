@@ -17,9 +17,10 @@ await mkdir(outputDirectory, { recursive: true });
 const client = new Client(await readFile(registryFile));
 const portfolio = await client.fetchPortfolio(parseAccountId(account));
 await writeFile(`${outputDirectory}/portfolio.json`, formatJson(portfolio));
+const locks = await client.fetchPledgeLocks(portfolio.account, portfolio.receipts.state);
 const totals = {};
 const receiptsWithoutTitle = [];
-for (const { receipt } of listCollateral(portfolio)) {
+for (const { receipt } of listCollateral(portfolio, locks)) {
   const key = `${getCommodityName(receipt.commodity)} ${receipt.unit}`;
   totals[key] = (totals[key] ?? 0n) + receipt.quantity;
   const { period } = await client.fetchCheckpoint();

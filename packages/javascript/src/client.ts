@@ -62,7 +62,13 @@ import { formatJson, getField } from "./json.js";
 import { OperatorPool } from "./operator-pool.js";
 import { MAX_PAGE_REQUESTS, MIN_PAGE_BYTES, PageSizer } from "./page-sizer.js";
 import { mapPages, splitIntoChunks } from "./pages.js";
-import { checkBlockReceipt, checkCollateral } from "./portfolio.js";
+import { fetchPledgeLocks } from "./pledge-locks.js";
+import {
+  type PagedProof,
+  type PledgeLocks,
+  checkBlockReceipt,
+  checkCollateral,
+} from "./portfolio.js";
 import { PriorVersionReader, VersionQuery } from "./prior-versions.js";
 import { type Registry, parseRegistry } from "./registry.js";
 import {
@@ -91,12 +97,12 @@ import {
   listSuspendedSites,
 } from "./tracker.js";
 import { Verifier, type VerifierOptions } from "./verifier.js";
-import { MAX_PAGE_RECEIPTS, createVersionReader, fetchVersionPage } from "./versions.js";
+import { MAX_PAGE_RECEIPTS, fetchVersionPage } from "./versions.js";
 
 const DEFAULT_TIMEOUT_MS = 20_000;
 /** Time from signing to the expiry of a request. */
 const REQUEST_LIFETIME_MS = 20_000;
-/** No pledge gives a receipt this version, so the ledger rejects a release that names it. */
+/** No transfer or pledge gives a receipt this version, so the ledger rejects a request for it. */
 const UNPLEDGED_VERSION = 2 ** 32 - 1;
 
 type OperationBuilder = (receipt: VersionedReceipt) => Operation;
@@ -125,7 +131,6 @@ export class Client {
   readonly #finder: RequestFinder;
   readonly #submissions: Batcher<SignedRequest, PageResult>;
   readonly #bulkSizer = new PageSizer(MIN_PAGE_BYTES);
-  readonly #fetchVersion: (id: bigint) => Promise<number>;
   readonly #recordRequest: ClientOptions["recordRequest"];
   #registryId: string | undefined;
 
@@ -150,7 +155,6 @@ export class Client {
       (page, deadlineMs) => submitPage(this.#pool, this.verifier, sizer, page, deadlineMs),
       this.#pool.timeoutMs,
     );
-    this.#fetchVersion = createVersionReader(this.#pool);
     this.#documents = new DocumentReader(this.#pool, this.#reader, this.verifier);
     this.#blocks = new BlockReader(this.#pool, this.#reader, this.verifier);
     this.#priorVersions = new PriorVersionReader(this.#pool);
@@ -197,13 +201,21 @@ export class Client {
   }
 
   /**
-   * Returns a current proof that each of `receipts` is active, pledged to `pledgee` and at a site
-   * that is not suspended. Otherwise it throws a `VerifyError`.
+   * Returns a current proof of `receipts`, if each is active, pledged to `pledgee`, not locked and at
+   * a site that is not suspended. Otherwise it throws a `VerifyError`.
    */
   async checkCollateral(receipts: readonly Integer[], pledgee: number): Promise<BatchProof> {
     const proof = await this.fetchBatchProof(receipts);
-    checkCollateral(proof, pledgee);
+    await this.#checkCollateral([proof], pledgee);
     return proof;
+  }
+
+  /**
+   * Returns the pledges that `pledgee` has locked for deals in `state`, which is that of a verified
+   * proof of the last minute. Pass them to `listCollateral` or `findCollateralError`.
+   */
+  fetchPledgeLocks(pledgee: number, state: PagedProof["state"]): Promise<PledgeLocks> {
+    return fetchPledgeLocks(this.#pool, pledgee, state);
   }
 
   /**
@@ -236,6 +248,8 @@ export class Client {
       options,
     );
     checkBlockReceipt(verified.proof, expectation);
+    if (expectation.pledgee !== undefined)
+      await this.#checkCollateral([verified.proof], expectation.pledgee);
     return verified;
   }
 
@@ -247,7 +261,10 @@ export class Client {
   ): Promise<VerifiedBlockProof[]> {
     U32.parseValue(pledgee, "pledgee");
     const proofs = await this.fetchBlockProofs(receipts, options);
-    for (const { proof } of proofs) checkCollateral(proof, pledgee);
+    await this.#checkCollateral(
+      proofs.map(({ proof }) => proof),
+      pledgee,
+    );
     return proofs;
   }
 
@@ -296,11 +313,9 @@ export class Client {
    * of its account, and of the standing of its receipts' sites. After an error, `tracker` is unchanged.
    */
   pollAccount(tracker: AccountTracker): Promise<AccountUpdate> {
-    return this.#pollFeed(tracker, async (advanced, changes) => {
-      // A long feed outlasts the time for which operators keep the period at which it ends.
-      const { period } = await this.fetchCheckpoint();
-      const sites = await fetchSuspendedSites(this.#pool, period);
-      return { changes, site_changes: advanced.applySuspensions(sites) };
+    return this.#pollFeed(tracker, async (advanced, changes, proof) => {
+      const { sites, recentSites } = await this.#fetchSuspendedSites(tracker, proof);
+      return { changes, site_changes: advanced.applySuspensions(sites, recentSites) };
     });
   }
 
@@ -332,12 +347,13 @@ export class Client {
       }
       const portfolio = await this.#documents.fetchPortfolio(proof);
       const [advanced, changes] = await advanceTracker(this.#pool, tracker, proof);
+      const { recentSites } = await this.#fetchSuspendedSites(tracker, proof);
       const mismatches = Object.assign(tracker, advanced).reconcilePortfolio(portfolio);
       return {
         portfolio,
         changes,
         mismatches,
-        site_changes: tracker.applySuspensions(listSuspendedSites(portfolio)),
+        site_changes: tracker.applySuspensions(listSuspendedSites(portfolio), recentSites),
       };
     });
   }
@@ -441,13 +457,16 @@ export class Client {
     return this.#registryId;
   }
 
-  /** Signs `operations`, which apply all or nothing, with an expiry by the operators' clocks. */
+  /**
+   * Signs `operations`, which apply all or nothing, with an expiry by the operators' clocks. Throws
+   * `UnavailableError` if no operator has stated the time.
+   */
   async signOperations(
     key: AccountSigner,
     operations: readonly Operation[],
   ): Promise<SignedRequest> {
     await this.fetchRegistryId();
-    return this.#signWithOffset(key, operations, await this.#clock.checkOffset());
+    return this.#signWithOffset(key, operations, await this.#clock.fetchSigningOffset());
   }
 
   async #signWithOffset(
@@ -507,13 +526,17 @@ export class Client {
     operationLists: readonly (readonly Operation[])[],
   ): Promise<(SubmitResult | Error)[]> {
     const entries = [...operationLists];
+    let signingOutage: UnavailableError | undefined;
+    const buildError = (cause: unknown) => {
+      if (cause instanceof UnavailableError) signingOutage = cause;
+      return cause instanceof Error ? cause : new Error("signing failed", { cause });
+    };
     return this.#submitEntries(
       entries.length,
       (index, outage) =>
         outage ??
-        this.signOperations(key, entries[index] as Operation[]).catch((cause: unknown) =>
-          cause instanceof Error ? cause : new Error("signing failed", { cause }),
-        ),
+        signingOutage ??
+        this.signOperations(key, entries[index] as Operation[]).catch(buildError),
     );
   }
 
@@ -530,9 +553,8 @@ export class Client {
   }
 
   /**
-   * Submits the operation that `buildOperation` returns for the current version of `receipt`.
-   * A release or an enforcement is signed only for the version that the receipt had when the call
-   * began. Any other operation takes one operator's version, and after a conflict that one.
+   * Submits the operation that `buildOperation` returns for the version that `receipt` had when the
+   * call began. One operator's statement of it suffices, except for a release or an enforcement.
    */
   writeReceipt(
     key: AccountSigner,
@@ -586,6 +608,18 @@ export class Client {
     return this.submitRequest(await this.signOperations(key, [{ release: { receipt } }]));
   }
 
+  async #checkCollateral(proofs: readonly PagedProof[], pledgee: number): Promise<void> {
+    // A proved failure needs no members.
+    for (const proof of proofs) checkCollateral(proof, pledgee);
+    const locksByHeight = new Map<bigint, PledgeLocks>();
+    for (const proof of proofs) {
+      const { state } = proof;
+      if (!locksByHeight.has(state.height))
+        locksByHeight.set(state.height, await this.fetchPledgeLocks(pledgee, state));
+      checkCollateral(proof, pledgee, locksByHeight.get(state.height));
+    }
+  }
+
   async #writeReceipt<T>(
     key: AccountSigner,
     receipt: Integer,
@@ -595,9 +629,10 @@ export class Client {
     const query = new VersionQuery(U64.parseValue(receipt, "receipt"));
     const submitOperation = async (operation: Operation) =>
       submitRequest(await this.signOperations(key, [operation]));
-    const [id, statedVersion] = [query.receipt, await this.#fetchVersion(query.receipt)];
+    const id = query.receipt;
+    const { version: statedVersion, kind } = await this.#priorVersions.fetchStatedVersion(query);
     const operation = buildOperation({ id, version: statedVersion });
-    if ("release" in operation || "enforce" in operation) {
+    if (kind !== "old" || "release" in operation || "enforce" in operation) {
       const version = (await this.#priorVersions.fetchPriorVersion(query)) ?? UNPLEDGED_VERSION;
       return submitOperation(
         version === statedVersion ? operation : buildOperation({ id, version }),
@@ -659,16 +694,23 @@ export class Client {
     return result as Acknowledgment;
   }
 
+  /** `tracker` is about to advance to `proof`. */
+  async #fetchSuspendedSites(tracker: AccountTracker, proof: AccountProof) {
+    // A long feed outlasts the time for which operators keep the period at which it ends.
+    const { period } = await this.fetchCheckpoint();
+    return fetchSuspendedSites(this.#pool, period, tracker, proof.checkpoint.period);
+  }
+
   /** Moves `tracker` to its advanced copy once `buildResult` has succeeded. */
   async #pollFeed<T>(
     tracker: AccountTracker,
-    buildResult: (advanced: AccountTracker, changes: Change[]) => Promise<T>,
+    buildResult: (advanced: AccountTracker, changes: Change[], proof: AccountProof) => Promise<T>,
   ): Promise<T> {
     await waitForChange(this.#pool, tracker);
     const proof = await this.fetchAccountProof(tracker.account);
     return getTrackerLock(tracker).runTask(async () => {
       const [advanced, changes] = await advanceTracker(this.#pool, tracker, proof);
-      const result = await buildResult(advanced, changes);
+      const result = await buildResult(advanced, changes, proof);
       Object.assign(tracker, advanced);
       return result;
     });

@@ -3,17 +3,17 @@
  * It never lowers the period that a live read requires.
  */
 
-import { U64 } from "./codec.js";
 import type { Committee } from "./committee.js";
 import { ignoreFailedRead } from "./errors.js";
 import { type Call, UnconfirmedError, getMonotonicMs } from "./failover/driver.js";
-import { getField } from "./json.js";
 import type { OperatorPool } from "./operator-pool.js";
-import { MAX_DRIFT_MS, STATUS_READ } from "./time-floor.js";
+import { STATUS_READ, parseUnixMs } from "./time-floor.js";
 
 /** A reported time confirms a clock within these bounds. An HTTP date is rounded down to 1 s. */
 const MAX_CONFIRMING_LAG_MS = 2_000;
 const MAX_CONFIRMING_LEAD_MS = 500;
+/** A larger change between the device's two clocks is a step or a suspension. */
+const MAX_DRIFT_MS = 500;
 /** Largest difference between the offsets of operators that agree. */
 const MAX_SPREAD_MS = 1_000;
 /** Time after which an offset must be confirmed again. */
@@ -40,8 +40,11 @@ export class DeviceClock {
   #confirmedAtMs = -Infinity;
   /** The device's time minus its monotonic time, at the last measurement. */
   #originMs = -Infinity;
+  /** The offset that dates requests, and the origin until whose change it holds. */
+  #signing = { offsetMs: 0, originMs: -Infinity };
   #hasFirstWrite = false;
   #measurement: Promise<void> | undefined;
+  #estimate: Promise<void> | undefined;
   readonly #pool: OperatorPool;
 
   constructor(
@@ -59,13 +62,23 @@ export class DeviceClock {
 
   /** Returns `offsetMs`, which is measured first unless a recent response has confirmed it. */
   async checkOffset(): Promise<number> {
-    const nowMs = this.getTimeMs();
-    const hasStepped = Math.abs(nowMs - getMonotonicMs() - this.#originMs) > MAX_DRIFT_MS;
-    if (hasStepped || nowMs - this.#confirmedAtMs > OFFSET_LIFETIME_MS) {
-      this.#measurement ??= this.#updateOffset().finally(() => (this.#measurement = undefined));
-      await this.#measurement;
-    }
+    const isConfirmed = this.getTimeMs() - this.#confirmedAtMs <= OFFSET_LIFETIME_MS;
+    if (!isConfirmed || this.#hasStepped(this.#originMs)) await this.#measureOffset();
     return this.offsetMs;
+  }
+
+  /**
+   * Returns the offset by which a request is dated. One that is dated too late can execute long after
+   * its call, so this throws `UnavailableError` unless an operator states the time.
+   */
+  async fetchSigningOffset(): Promise<number> {
+    const deadlineMs = this.#pool.computeDeadlineMs();
+    await this.checkOffset();
+    if (this.#hasStepped(this.#signing.originMs))
+      await (this.#estimate ??= this.#estimateOffset(deadlineMs).finally(
+        () => (this.#estimate = undefined),
+      ));
+    return this.#signing.offsetMs;
   }
 
   /**
@@ -94,8 +107,43 @@ export class DeviceClock {
     const offsetMs = await this.#pool
       .runSignedRead(deadlineMs, (committee) => this.#fetchAgreedOffset(deadlineMs, committee))
       .catch(ignoreFailedRead);
-    this.offsetMs = offsetMs ?? this.offsetMs;
+    if (offsetMs !== undefined) this.#setOffset(offsetMs);
     return offsetMs !== undefined;
+  }
+
+  #getOriginMs(): number {
+    return this.getTimeMs() - getMonotonicMs();
+  }
+
+  #hasStepped(originMs: number): boolean {
+    return Math.abs(this.#getOriginMs() - originMs) > MAX_DRIFT_MS;
+  }
+
+  #setOffset(offsetMs: number): void {
+    this.offsetMs = offsetMs;
+    this.#signing = { offsetMs, originMs: this.#getOriginMs() };
+  }
+
+  /** Concurrent calls share one measurement. */
+  #measureOffset(): Promise<void> {
+    return (this.#measurement ??= this.#updateOffset().finally(
+      () => (this.#measurement = undefined),
+    ));
+  }
+
+  /** Waits for any operator, and then measures again. */
+  async #estimateOffset(deadlineMs: number): Promise<void> {
+    const acceptResponse = (status: unknown, { sentAtMs }: Call) =>
+      parseUnixMs(status) - Math.floor(this.#getOriginMs() + sentAtMs);
+    const statedMs = await this.#pool.runExchange({
+      path: STATUS_READ.path,
+      deadlineMs,
+      acceptResponse,
+    });
+    await this.#measureOffset();
+    // Without an agreement, one operator can only make a request expire earlier.
+    if (this.#hasStepped(this.#signing.originMs))
+      this.#signing = { offsetMs: Math.min(statedMs, 0), originMs: this.#getOriginMs() };
   }
 
   /** After a failure the last offset holds, or else each signature would wait for another. */
@@ -103,10 +151,10 @@ export class DeviceClock {
     const deadlineMs = this.#pool.computeDeadlineMs(MEASUREMENT_TIMEOUT_MS);
     // A write with a correct clock needs no committee.
     const offsetMs = await this.#fetchAgreedOffset(deadlineMs).catch(ignoreFailedRead);
-    if (offsetMs === 0) this.offsetMs = 0;
+    if (offsetMs === 0) this.#setOffset(0);
     else if (offsetMs !== undefined) await this.tryConfirmOffset();
     this.#confirmedAtMs = this.getTimeMs();
-    this.#originMs = this.#confirmedAtMs - getMonotonicMs();
+    this.#originMs = this.#getOriginMs();
   }
 
   #fetchAgreedOffset(deadlineMs: number, committee?: Committee): Promise<number> {
@@ -115,8 +163,7 @@ export class DeviceClock {
       committee ?? this.#pool.listed,
     ];
     const acceptResponse = (status: unknown, { source }: Call) => {
-      const unixMs = Number(U64.parseValue(getField(status, "unix_ms"), "unix_ms"));
-      const offsets = [...samples.set(source, unixMs - this.getTimeMs()).values()];
+      const offsets = [...samples.set(source, parseUnixMs(status) - this.getTimeMs()).values()];
       const isAgreed = (largest: number) =>
         offsets.filter((other) => largest - MAX_SPREAD_MS <= other && other <= largest).length >=
         agreementCount;

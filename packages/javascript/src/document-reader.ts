@@ -131,8 +131,11 @@ export class DocumentReader {
         pages.push(rebaseEntries(page.requests, later, current.state));
         isPeriodUsed = true;
       } catch (error) {
-        if (!(error instanceof RefusedError && error.code === "period_expired" && isPeriodUsed))
-          throw error;
+        // A silent member leaves that refusal unconfirmed.
+        const mayHaveExpired =
+          error instanceof UnavailableError ||
+          (error instanceof RefusedError && error.code === "period_expired");
+        if (!mayHaveExpired || !isPeriodUsed) throw error;
         // A long title outlasts the time for which operators keep the state of a period.
         [{ period }, isPeriodUsed] = [await this.fetchCheckpoint({}), false];
       }

@@ -1,7 +1,15 @@
 /** Reads of the change feed. More operators than can be faulty state the digest of each page. */
 
 import { type Change, getFirstCursor, parseChange } from "./changes.js";
-import { BOOLEAN, U32, U64, checkFieldNames, defineList, throwMalformed } from "./codec.js";
+import {
+  BOOLEAN,
+  U32,
+  U64,
+  checkFieldNames,
+  defineList,
+  defineStruct,
+  throwMalformed,
+} from "./codec.js";
 import { RefusedError } from "./errors.js";
 import type { Integer } from "./expectation.js";
 import { type Exchange, UnconfirmedError, WAIT_MS } from "./failover/driver.js";
@@ -127,14 +135,27 @@ export async function waitForChange(
   await fetchJson(url, AbortSignal.timeout(WAIT_MS + 1_000)).catch(() => undefined);
 }
 
-export function fetchSuspendedSites(
+const SUSPENSIONS = defineList(defineStruct({ site: U32, period: U64 }));
+
+/**
+ * Returns the `sites` that are suspended at `period`, and the `recentSites` whose last suspension
+ * began after the cursor of `tracker`, and by period `end`.
+ */
+export async function fetchSuspendedSites(
   pool: OperatorPool,
   period: bigint,
-): Promise<readonly number[]> {
-  return pool.fetchAgreedValue(
+  { cursorPeriod: start }: AccountTracker,
+  end: bigint,
+): Promise<{ sites: readonly number[]; recentSites: number[] }> {
+  const { sites, suspensions } = await pool.fetchAgreedValue(
     `/v1/sites/suspended?period=${period}&wait_ms=${WAIT_MS}`,
-    (response) => defineList(U32).parseValue(getField(response, "sites"), "sites"),
+    (response) => ({
+      sites: defineList(U32).parseValue(getField(response, "sites"), "sites"),
+      suspensions: SUSPENSIONS.parseValue(getField(response, "suspensions") ?? [], "suspensions"),
+    }),
   );
+  const recent = suspensions.filter(({ period }) => (start ?? end) < period && period <= end);
+  return { sites, recentSites: recent.map(({ site }) => site) };
 }
 
 /** Returns the lock to hold from reading the cursor of `tracker` until writing it. */

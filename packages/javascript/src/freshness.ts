@@ -16,7 +16,7 @@ import {
 import { type Exchange, PendingError, WAIT_MS } from "./failover/driver.js";
 import type { Acknowledgment } from "./formats.js";
 import type { OperatorPool } from "./operator-pool.js";
-import { TimeFloor } from "./time-floor.js";
+import { type Floor, TimeFloor } from "./time-floor.js";
 
 /** While periods are signed on time, the latest checkpoint is at most this many periods old. */
 const MAX_LATEST_AGE_PERIODS = 3n;
@@ -51,9 +51,8 @@ interface Read<T> extends Pick<
 > {
   readonly minPeriod: bigint;
   readonly isExact: boolean;
-  readonly isCurrent?: boolean;
-  /** The result of `TimeFloor.checkLead`, at least 0. */
-  readonly leadMs?: number;
+  /** Set in a read that must include every request that was acknowledged before it. */
+  readonly floor?: Floor;
   /** The duration of the clock measurements before the read. */
   readonly elapsedMs?: number;
   readonly allowsMirrors?: boolean;
@@ -88,8 +87,8 @@ export class FreshReader {
 
   fetchClockLagMs(): Promise<number | undefined> {
     const timeoutMs = Math.min(MEASUREMENT_TIMEOUT_MS, this.#pool.timeoutMs);
-    return this.#floor.checkLead(timeoutMs).then(
-      (leadMs) => Math.max(leadMs, 0),
+    return this.#floor.measureFloor(timeoutMs).then(
+      ({ leadMs }) => Math.max(leadMs, 0),
       () => undefined,
     );
   }
@@ -119,11 +118,14 @@ export class FreshReader {
     checkFieldNames(uncheckedOptions, ["period", "minPeriod", "after"], "options");
     const { period, after } = options;
     const [isExact, startedAtMs] = [period !== undefined, performance.now()];
-    const [isCurrent, deviceMs] = [!isExact && !after, this.#clock.getTimeMs()];
-    const [laterMs, leadMs] = isCurrent
-      ? await Promise.all([this.#getLaterTimeMs(), this.#floor.checkLead(this.#pool.timeoutMs)])
-      : [0, 0];
-    if (-(leadMs + this.#floor.delayMs) > MAX_AWAITED_LEAD_MS) {
+    const [deviceMs, floor] =
+      isExact || after
+        ? [0]
+        : await Promise.all([
+            this.#getLaterTimeMs(),
+            this.#floor.measureFloor(this.#pool.timeoutMs),
+          ]);
+    if (floor && -(floor.leadMs + floor.delayMs) > MAX_AWAITED_LEAD_MS) {
       // That block follows every acknowledged one, whatever any clock says.
       const deadlineMs = this.#pool.computeDeadlineMs(MEASUREMENT_TIMEOUT_MS);
       const timestampMs = await this.proveTimeMs(deadlineMs).catch(ignoreFailedRead);
@@ -138,7 +140,7 @@ export class FreshReader {
         ? getMaximum(
             getPeriod(
               after?.block.record.timestamp_ms ??
-                Math.max(laterMs, deviceMs + leadMs + this.#floor.delayMs) + MAX_CLOCK_LEAD_MS,
+                Math.max(deviceMs, floor?.startMs ?? 0) + MAX_CLOCK_LEAD_MS,
             ),
             U64.parseValue(options.minPeriod ?? 0, "minPeriod"),
             await this.#checkKnownPeriod(),
@@ -147,7 +149,7 @@ export class FreshReader {
     const fixedPath = `${route}?${isExact ? "period" : "min_period"}=${minPeriod}&wait_ms=${WAIT_MS}${query}`;
     const buildPath = () =>
       `${fixedPath}&max_age_ms=${Math.floor(performance.now() - startedAtMs)}`;
-    const path = isCurrent ? buildPath : fixedPath;
+    const path = floor ? buildPath : fixedPath;
     return this.#runRead({
       ...call,
       elapsedMs: Math.floor(performance.now() - startedAtMs),
@@ -155,8 +157,7 @@ export class FreshReader {
       path,
       minPeriod,
       isExact,
-      isCurrent,
-      leadMs: Math.max(leadMs, 0),
+      floor,
       verifyResponse,
     });
   }
@@ -186,25 +187,24 @@ export class FreshReader {
   async #runRead<T>({
     minPeriod,
     isExact,
-    isCurrent,
-    leadMs = 0,
+    floor,
     elapsedMs = 0,
     allowsMirrors = true,
     verifyResponse,
     ...call
   }: Read<T>): Promise<T> {
     const clock = this.#clock;
+    const [leadMs, delayMs] = [Math.max(floor?.leadMs ?? 0, 0), floor?.delayMs ?? 0];
     const ageMs = getAgeMs(minPeriod, clock.getTimeMs() + (leadMs || clock.offsetMs));
     const exchange = {
       ...call,
       // With a slow clock, a current proof rests on the clock of the server.
-      prefersMirrors: allowsMirrors && !isCurrent,
+      prefersMirrors: allowsMirrors && !floor,
       period: Number(minPeriod),
       requiredReceipt: isExact ? call.requiredReceipt : undefined,
       readyInMs: -ageMs,
       // The timeout starts with the call or at the end of the period, whichever is later.
-      timeoutMs:
-        this.#pool.timeoutMs - Math.min(Math.max(ageMs + this.#floor.delayMs, 0), elapsedMs),
+      timeoutMs: this.#pool.timeoutMs - Math.min(Math.max(ageMs + delayMs, 0), elapsedMs),
       acceptResponse(response: unknown) {
         let period = minPeriod;
         const value = verifyResponse(response, (stated) => {
@@ -223,9 +223,7 @@ export class FreshReader {
       : this.#runLiveExchange(exchange));
     const isFuture = -getAgeMs(period, clock.getTimeMs()) > MAX_CLOCK_SKEW_MS;
     if (!isExact) {
-      const offsetMs = isFuture
-        ? Math.max(await clock.checkOffset(), leadMs + this.#floor.delayMs)
-        : 0;
+      const offsetMs = isFuture ? Math.max(await clock.checkOffset(), leadMs + delayMs) : 0;
       checkPeriod(period, {}, clock.getTimeMs() + offsetMs);
     }
     if (!isExact || !isFuture) this.recordPeriod(period);

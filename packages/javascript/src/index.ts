@@ -72,7 +72,14 @@ export type {
 } from "./history-formats.js";
 export type { PastResult, RequestLookup } from "./history.js";
 export { MAX_DOCUMENT_BYTES, MAX_LARGE_DOCUMENT_BYTES, formatJson, parseJson } from "./json.js";
-export { type Holding, findCollateralError, listCollateral, listHoldings } from "./portfolio.js";
+export {
+  type Holding,
+  type PledgeLock,
+  type PledgeLocks,
+  findCollateralError,
+  listCollateral,
+  listHoldings,
+} from "./portfolio.js";
 export { type Registry, parseRegistry } from "./registry.js";
 export {
   AccountKey,

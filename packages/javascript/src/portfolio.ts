@@ -28,6 +28,15 @@ export interface Holding {
   readonly site: ValueOf<typeof SITE>;
 }
 
+/** Until `deadline_ms`, the pledgee cannot release or enforce a receipt, and `deal` can end its pledge. */
+export interface PledgeLock {
+  readonly deal: string;
+  readonly deadline_ms: bigint;
+}
+
+/** The locks of one pledgee, by receipt id. No proof of a receipt shows them. */
+export type PledgeLocks = ReadonlyMap<bigint, PledgeLock>;
+
 /** Returns the distinct values of `ids` in ascending order. */
 export function sortIds(ids: readonly Integer[]): bigint[] {
   return [...new Set(defineList(U64).parseValue(ids, "receipts"))].sort((left, right) =>
@@ -67,16 +76,27 @@ export function listHoldings(proof: PagedProof | PortfolioProof): Holding[] {
   });
 }
 
-/** Returns why `holding` is not active, pledged to `pledgee` and at a site in good standing. */
+/**
+ * Returns why `holding` is not active, pledged to `pledgee`, at a site in good standing and free of
+ * `locks`.
+ */
 export function findCollateralError(
   { receipt, site }: Holding,
   pledgee: number,
+  locks?: PledgeLocks,
 ): VerifyError | undefined {
   const accounts = { pledgee: U32.parseValue(pledgee, "pledgee") };
   try {
     checkAccounts(receipt, accounts);
     if (!site.limits.is_active)
       throw new VerifyError("site_inactive", `site ${site.id} is suspended`);
+    const lock = locks?.get(receipt.id);
+    if (lock)
+      throw new VerifyError(
+        "encumbered",
+        `the pledgee has locked it for deal ${lock.deal}, and can neither release nor enforce it ` +
+          `until the Unix time ${lock.deadline_ms} ms`,
+      );
     return undefined;
   } catch (error) {
     const { code, message } = error as VerifyError;
@@ -84,10 +104,10 @@ export function findCollateralError(
   }
 }
 
-export function checkCollateral(proof: PagedProof, pledgee: number): void {
+export function checkCollateral(proof: PagedProof, pledgee: number, locks?: PledgeLocks): void {
   U32.parseValue(pledgee, "pledgee");
   for (const holding of listHoldings(proof)) {
-    const error = findCollateralError(holding, pledgee);
+    const error = findCollateralError(holding, pledgee, locks);
     if (error) throw error;
   }
 }
@@ -98,10 +118,10 @@ export function checkBlockReceipt(proof: PagedProof, { holder, pledgee }: BlockE
   if (pledgee !== undefined) checkCollateral(proof, pledgee);
 }
 
-/** Returns the holdings of a verified `portfolio` that are collateral for its account. */
-export function listCollateral(portfolio: PortfolioProof): Holding[] {
+/** Returns the holdings of a verified `portfolio` that are collateral for its account, which has `locks`. */
+export function listCollateral(portfolio: PortfolioProof, locks?: PledgeLocks): Holding[] {
   return listHoldings(portfolio).filter(
-    (holding) => !findCollateralError(holding, portfolio.account),
+    (holding) => !findCollateralError(holding, portfolio.account, locks),
   );
 }
 

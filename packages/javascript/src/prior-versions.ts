@@ -10,7 +10,7 @@ import { UnavailableError } from "./errors.js";
 import { type Call, UnconfirmedError, getMonotonicMs } from "./failover/driver.js";
 import { getField, parseBulkJson } from "./json.js";
 import type { OperatorPool } from "./operator-pool.js";
-import { MAX_PAGE_RECEIPTS } from "./versions.js";
+import { MAX_PAGE_RECEIPTS, fetchVersion } from "./versions.js";
 
 /** Only the first round waits for a quorum. Each later one asks all again, for twice as long. */
 const FIRST_ROUND_MS = 3_000;
@@ -40,18 +40,21 @@ export class VersionQuery {
 
   constructor(readonly receipt: bigint) {}
 
-  addReport({ source, sentAtMs, receivedAtMs }: Call, age: Age | null): void {
+  classifyAge({ sentAtMs, receivedAtMs }: Call, age: Age | null): Report {
     // The monotonic clock stands still while the device is suspended.
     const elapsedMs = performance.now() - this.#startedAtMs;
     const suspendedMs = Math.max(Date.now() - this.#startedAtUnixMs - elapsedMs, 0);
     const sentMs = Math.floor(sentAtMs - this.#startedAtMs);
     const receivedMs = Math.ceil(receivedAtMs - this.#startedAtMs + suspendedMs);
     const version = age?.version ?? 0;
-    if (!age || (age.isExact && age.ageMs < sentMs))
-      this.#reports.set(source, { version, kind: "new" });
-    else if (age.ageMs >= receivedMs) this.#reports.set(source, { version, kind: "old" });
-    else if (this.#reports.get(source)?.version !== version)
-      this.#reports.set(source, { version, kind: "uncertain" });
+    if (!age || (age.isExact && age.ageMs < sentMs)) return { version, kind: "new" };
+    return { version, kind: age.ageMs >= receivedMs ? "old" : "uncertain" };
+  }
+
+  addReport(call: Call, age: Age | null): void {
+    const report = this.classifyAge(call, age);
+    if (report.kind !== "uncertain" || this.#reports.get(call.source)?.version !== report.version)
+      this.#reports.set(call.source, report);
   }
 
   tryDecide({ identityKeys, agreementCount, quorum }: Committee): void {
@@ -83,10 +86,19 @@ function parseAges(response: unknown, count: number): (Age | null)[] {
   return entries.map((entry) => (entry === null ? null : parseAge(entry)));
 }
 
+function buildAgesCall(queries: readonly VersionQuery[]) {
+  return {
+    path: "/v1/receipts/ages",
+    buildBody: () => ({ receipts: queries.map(({ receipt }) => Number(receipt)) }),
+    parseBody: parseBulkJson,
+  };
+}
+
 type Item = readonly [query: VersionQuery, deadlineMs: number];
 
 export class PriorVersionReader {
   readonly #batcher: Batcher<Item, VersionQuery>;
+  readonly #statements: Batcher<VersionQuery, Report | null>;
 
   constructor(private readonly pool: OperatorPool) {
     this.#batcher = new Batcher(
@@ -94,6 +106,20 @@ export class PriorVersionReader {
       (items) => this.#runRound(items),
       pool.timeoutMs,
     );
+    this.#statements = new Batcher(
+      (queries) => queries.slice(0, MAX_PAGE_RECEIPTS),
+      (queries, deadlineMs) => this.#fetchStatements(queries, deadlineMs),
+      pool.timeoutMs,
+    );
+  }
+
+  /**
+   * Returns one operator's unsigned report. Concurrent calls share pages. Throws `RefusedError` for
+   * an unknown receipt.
+   */
+  async fetchStatedVersion(query: VersionQuery): Promise<Report> {
+    const report = query.receipt < 2 ** 32 ? await this.#statements.runItem(query) : null;
+    return report ?? { version: await fetchVersion(this.pool, query.receipt), kind: "uncertain" };
   }
 
   /** Concurrent calls share pages. Throws `RefusedError` or `UnavailableError`. */
@@ -114,6 +140,14 @@ export class PriorVersionReader {
     }
   }
 
+  #fetchStatements(queries: VersionQuery[], deadlineMs: number): Promise<(Report | null)[]> {
+    const acceptResponse = (response: unknown, call: Call) =>
+      parseAges(response, queries.length).map(
+        (age, index) => age && (queries[index] as VersionQuery).classifyAge(call, age),
+      );
+    return this.pool.runExchange({ ...buildAgesCall(queries), deadlineMs, acceptResponse });
+  }
+
   async #runRound(items: Item[]): Promise<VersionQuery[]> {
     const queries = items.map(([query]) => query);
     const deadlineMs = Math.max(...items.map((item) => item[1]));
@@ -130,12 +164,10 @@ export class PriorVersionReader {
     const roundMs = FIRST_ROUND_MS * 2 ** Math.min(...queries.map(({ roundCount }) => roundCount));
     try {
       await this.pool.runExchange({
-        path: "/v1/receipts/ages",
-        buildBody: () => ({ receipts: queries.map(({ receipt }) => Number(receipt)) }),
+        ...buildAgesCall(queries),
         committee,
         needsAgreement: true,
         deadlineMs: Math.min(deadlineMs, getMonotonicMs() + roundMs),
-        parseBody: parseBulkJson,
         acceptResponse,
       });
     } catch (error) {

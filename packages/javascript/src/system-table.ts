@@ -17,7 +17,7 @@ import { HASH, PATH, PUBLIC_KEY, SIGNED_STATE, TREE_HEAD } from "./formats.js";
 import { checkPath } from "./statement.js";
 
 /** The index of the table's head in the system tree. */
-const SYSTEM_TABLE_INDEX = 4n;
+export const SYSTEM_TABLE_INDEX = 4n;
 
 export const DELEGATE = defineStruct({
   key: PUBLIC_KEY,

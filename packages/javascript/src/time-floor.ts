@@ -7,20 +7,32 @@ import { type Call, UnconfirmedError, getMonotonicMs, waitForTask } from "./fail
 import { getField } from "./json.js";
 import type { OperatorPool } from "./operator-pool.js";
 
-const LIFETIME_MS = 60_000;
-/** A larger change between the device's two clocks is a step or a suspension. */
-export const MAX_DRIFT_MS = 500;
-/** A slower measurement delays each live read by its duration, so it holds only this long from its start. */
-const SLOW_MEASUREMENT_MS = 2_000;
 const MAX_PLAUSIBLE_LEAD_MS = 200;
 export const STATUS_READ = { path: "/v1/status", needsAgreement: true };
 const UNCONFIRMED_MESSAGE = "too few operators answer to confirm the time";
 
+/** One measurement, as a call that began before it sees it. */
+export interface Floor {
+  /** No earlier than an honest operator's clock at the start of the call. */
+  readonly startMs: number;
+  /** By how much the operators' time led the device's at the end of the measurement. */
+  readonly leadMs: number;
+  /** The duration of the measurement, by which `leadMs` can be too low. */
+  readonly delayMs: number;
+}
+
+interface Measurement extends Omit<Floor, "startMs"> {
+  /** The number of measurements that began before this one. */
+  readonly sequence: number;
+  /** No earlier than an honest operator's clock at the monotonic time `sentAtMs`. */
+  readonly operatorMs: number;
+  readonly sentAtMs: number;
+}
+
 export class TimeFloor {
-  /** The duration of the last measurement, by which its lead can be too low. */
-  delayMs = 0;
-  #floor?: { leadMs: number; originMs: number; expiresAtMs: number };
-  #measurement: Promise<void> | undefined;
+  #startedCount = 0;
+  #last: Measurement | undefined;
+  #task: Promise<void> | undefined;
 
   constructor(
     private readonly pool: OperatorPool,
@@ -28,55 +40,58 @@ export class TimeFloor {
   ) {}
 
   /**
-   * Returns by how much an honest operator's clock leads the device's. Throws
+   * Returns a measurement that begins after this call. No clock of the device shows the age of an
+   * earlier one, because both stand still while a virtual machine is paused. Throws
    * `UnavailableError` if too few operators answer within `timeoutMs`.
    */
-  async checkLead(timeoutMs: number): Promise<number> {
-    const startedAtMs = getMonotonicMs();
+  async measureFloor(timeoutMs: number): Promise<Floor> {
+    const [startedAtMs, minSequence] = [getMonotonicMs(), this.#startedCount];
     const deadlineMs = startedAtMs + timeoutMs;
-    for (;;) {
-      const [nowMs, floor] = [getMonotonicMs(), this.#floor];
-      const driftMs = Math.abs(this.getTimeMs() - nowMs - (floor?.originMs ?? 0));
-      if (floor && startedAtMs < floor.expiresAtMs && driftMs <= MAX_DRIFT_MS) return floor.leadMs;
-      if (nowMs >= deadlineMs) throw new UnavailableError(UNCONFIRMED_MESSAGE);
-      // Concurrent calls share one measurement.
-      await (this.#measurement
-        ? waitForTask(this.#measurement, deadlineMs - nowMs)
-        : (this.#measurement = this.#updateFloor(deadlineMs)));
-      if (this.#floor && this.#floor !== floor) return this.#floor.leadMs;
+    // The calls that wait here share the next measurement.
+    while (!this.#last || this.#last.sequence < minSequence) {
+      const remainingMs = deadlineMs - getMonotonicMs();
+      if (remainingMs <= 0) throw new UnavailableError(UNCONFIRMED_MESSAGE);
+      await (this.#task
+        ? waitForTask(this.#task, remainingMs)
+        : (this.#task = this.#runMeasurement(deadlineMs)));
     }
+    const { operatorMs, sentAtMs, leadMs, delayMs } = this.#last;
+    return { startMs: operatorMs - (sentAtMs - startedAtMs), leadMs, delayMs };
   }
 
-  async #updateFloor(deadlineMs: number): Promise<void> {
+  async #runMeasurement(deadlineMs: number): Promise<void> {
     try {
-      // The duration of the measurement delays reads, so it excludes this one.
       await this.pool.fetchCommittee(deadlineMs);
-      const [startedAtMs, deviceMs] = [getMonotonicMs(), this.getTimeMs()];
-      const leadMs = await this.pool.runSignedRead(deadlineMs, (committee) =>
-        this.#fetchLead(committee, deadlineMs),
+      const sequence = this.#startedCount++;
+      const [sentAtMs, deviceMs] = [getMonotonicMs(), this.getTimeMs()];
+      const operatorMs = await this.pool.runSignedRead(deadlineMs, (committee) =>
+        this.#fetchOperatorTime(committee, deadlineMs),
       );
-      this.delayMs = Math.max(Math.min(this.getTimeMs() - deviceMs, deadlineMs - startedAtMs), 0);
-      const lifetimeMs = this.delayMs > SLOW_MEASUREMENT_MS ? SLOW_MEASUREMENT_MS : LIFETIME_MS;
-      const [originMs, expiresAtMs] = [deviceMs - startedAtMs, startedAtMs + lifetimeMs];
-      this.#floor = { leadMs, originMs, expiresAtMs };
+      const nowMs = this.getTimeMs();
+      // The monotonic clock stands still while the device is suspended.
+      const delayMs = Math.max(getMonotonicMs() - sentAtMs, nowMs - deviceMs);
+      this.#last = { sequence, operatorMs, sentAtMs, leadMs: operatorMs - nowMs, delayMs };
     } catch (error) {
       throw new UnavailableError(`${UNCONFIRMED_MESSAGE}: ${(error as Error).message}`);
     } finally {
-      this.#measurement = undefined;
+      this.#task = undefined;
     }
   }
 
-  #fetchLead(committee: Committee, deadlineMs: number): Promise<number> {
+  #fetchOperatorTime(committee: Committee, deadlineMs: number): Promise<number> {
     const [{ agreementCount, quorum }, samples] = [committee, new Map<string, number>()];
     const acceptResponse = (status: unknown, { source }: Call) => {
-      const unixMs = Number(U64.parseValue(getField(status, "unix_ms"), "unix_ms"));
-      samples.set(source, unixMs - this.getTimeMs());
-      const leadsMs = [...samples.values()].sort((left, right) => left - right);
-      if (leadsMs.length >= quorum) return leadsMs.at(-agreementCount) as number;
-      const leadMs = leadsMs[agreementCount - 1] ?? Infinity;
-      if (leadMs <= MAX_PLAUSIBLE_LEAD_MS) return leadMs;
-      throw new UnconfirmedError(`only ${leadsMs.length} members have signed their time`);
+      const timesMs = [...samples.set(source, parseUnixMs(status)).values()];
+      timesMs.sort((left, right) => left - right);
+      if (timesMs.length >= quorum) return timesMs.at(-agreementCount) as number;
+      const timeMs = timesMs[agreementCount - 1] ?? Infinity;
+      if (timeMs <= this.getTimeMs() + MAX_PLAUSIBLE_LEAD_MS) return timeMs;
+      throw new UnconfirmedError(`only ${timesMs.length} members have signed their time`);
     };
     return this.pool.runExchange({ ...STATUS_READ, committee, deadlineMs, acceptResponse });
   }
+}
+
+export function parseUnixMs(status: unknown): number {
+  return Number(U64.parseValue(getField(status, "unix_ms"), "unix_ms"));
 }

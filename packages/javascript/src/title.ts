@@ -140,9 +140,11 @@ export function findReceiptAt({ proof, changes }: Title, atMs: Integer): Receipt
   const records: { startMs: bigint; receipt: Receipt }[] = [];
   if (state && current.id < state.receipt_count) {
     const holder = Number(current.id) % state.account_count;
+    // A generated receipt may be retired from the start, and then has no later version.
+    const status = current.version === 0 ? current.status : "active";
     records.push({
       startMs: 0n,
-      receipt: { ...current, holder, pledgee: null, version: 0, status: "active" },
+      receipt: { ...current, holder, pledgee: null, version: 0, status },
     });
   }
   for (const change of changes) {

@@ -133,8 +133,19 @@ export class AccountTracker {
     return applied;
   }
 
-  /** Returns the sites of `receipts` whose standing `suspendedSites` changes. */
-  applySuspensions(suspendedSites: readonly number[]): SiteChange[] {
+  /**
+   * Returns the sites of `receipts` whose standing `suspendedSites` changes. The `recentSites` have
+   * been suspended since the last call, so each of them that is active again gets both changes.
+   */
+  applySuspensions(
+    suspendedSites: readonly number[],
+    recentSites: readonly number[] = [],
+  ): SiteChange[] {
+    if (recentSites.length > 0)
+      return [
+        ...this.applySuspensions([...suspendedSites, ...recentSites]),
+        ...this.applySuspensions(suspendedSites),
+      ];
     const idsBySite = new Map<number, bigint[]>();
     for (const { id, site } of this.receipts.values())
       if (!idsBySite.get(site)?.push(id)) idsBySite.set(site, [id]);
@@ -174,6 +185,8 @@ export class AccountTracker {
       ? change.version === known.version + 1
       : change.kind === "issue" || signer !== this.account;
     if (!isConsecutive) this.gaps.add(id);
+    // A release does not name the holder, and its signer has no right in the receipt afterwards.
+    if (!known && change.kind === "release") return true;
     this.receipts.delete(id);
     for (const receipt of listChangedReceipts(known ?? buildTemplate(change), change)) {
       if (isInPortfolio(receipt, this.account)) this.receipts.set(receipt.id, receipt);

@@ -1,6 +1,5 @@
 /** The versions of receipts, as one operator states them. */
 
-import { Batcher } from "./batcher.js";
 import { U32, U64, throwMalformed } from "./codec.js";
 import { checkEqual } from "./errors.js";
 import type { Integer } from "./expectation.js";
@@ -27,34 +26,19 @@ function parseVersions(response: unknown, ids: readonly Integer[]): (number | un
 export function fetchVersionPage(
   pool: OperatorPool,
   ids: number[],
-  deadlineMs?: number,
 ): Promise<(number | undefined)[]> {
   return pool.runExchange({
     path: "/v1/receipts",
     buildBody: () => ({ receipts: ids }),
-    deadlineMs,
     parseBody: parseBulkJson,
     acceptResponse: (response) => parseVersions(response, ids),
   });
 }
 
-/** Concurrent calls of the result share pages. It throws `RefusedError` for an unknown receipt. */
-export function createVersionReader(pool: OperatorPool): (id: bigint) => Promise<number> {
-  // Unlike a POST, this costs a browser no preflight.
-  const fetchVersion = (id: number | bigint, deadlineMs?: number) =>
-    pool.runExchange({
-      path: `/v1/receipts/${id}`,
-      deadlineMs,
-      acceptResponse: (response) => parseVersion(response, id),
-    });
-  const batcher = new Batcher<number, number | undefined>(
-    (ids) => ids.slice(0, MAX_PAGE_RECEIPTS),
-    (ids, deadlineMs) =>
-      ids.length > 1
-        ? fetchVersionPage(pool, ids, deadlineMs)
-        : Promise.all(ids.map((id) => fetchVersion(id, deadlineMs))),
-    pool.timeoutMs,
-  );
-  return async (id) =>
-    (id < 2 ** 32 ? await batcher.runItem(Number(id)) : undefined) ?? fetchVersion(id);
+/** Throws `RefusedError` for an unknown receipt. */
+export function fetchVersion(pool: OperatorPool, id: bigint): Promise<number> {
+  return pool.runExchange({
+    path: `/v1/receipts/${id}`,
+    acceptResponse: (response) => parseVersion(response, id),
+  });
 }

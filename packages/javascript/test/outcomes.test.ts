@@ -94,10 +94,13 @@ test("fetch a named period past restarted operators", async (context) => {
   assert.equal((await client.fetchProof({ receipt: 2, period: 900_000_000 })).receipt.holder, 42);
 });
 
-test("report the expired period of a third of the operators at the timeout", async (context) => {
+test("report an expired period at the timeout, unless a silent member may prove it", async (context) => {
   const codes = ["period_expired", "period_expired", "not_ready", "not_ready"];
-  const client = await createClient(context, codes.map(refuseWith), 6_000);
-  await assert.rejects(client.fetchTitle(2, { period: 899_999_000 }), { code: "period_expired" });
+  const [client, period] = [await createClient(context, codes.map(refuseWith), 6_000), 899_999_000];
+  await Promise.all([
+    assert.rejects(client.fetchProof({ receipt: 2, period }), { code: "period_expired" }),
+    assert.rejects(client.fetchTitle(2, { period }), /2 members do not keep this history/),
+  ]);
 });
 
 test("skip a stale proof after an old acknowledgment", async (context) => {

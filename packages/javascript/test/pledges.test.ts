@@ -17,23 +17,16 @@ const OLD_AGE_MS = 64_000;
 
 /** Receipt 6 is never dated. */
 function buildOperator(version: number, ageMs: number, isExact = true): Behavior {
-  return async (url, body) => {
+  return async (_, body) => {
     const { receipts = [5] } = JSON.parse(body || "{}") as { receipts?: number[] };
-    if (url === "/v1/receipts/ages") {
-      const buildAge = (id: number) => ({
-        version,
-        age_ms: id === 6 ? 0 : ageMs,
-        is_exact: id !== 6 && isExact,
-      });
-      return [200, JSON.stringify({ ages: receipts.map(buildAge) })];
-    }
     // Any later call is sent at least this long after the start.
     await setTimeout(5);
-    const record = { id: Number(url.split("/").at(-1)), version };
-    return [
-      200,
-      JSON.stringify(body ? { receipts: receipts.map((id) => ({ id, version })) } : record),
-    ];
+    const buildAge = (id: number) => ({
+      version,
+      age_ms: id === 6 ? 0 : ageMs,
+      is_exact: id !== 6 && isExact,
+    });
+    return [200, JSON.stringify({ ages: receipts.map(buildAge) })];
   };
 }
 
@@ -89,7 +82,8 @@ test("sign a named version without a read", async (context) => {
 
 test("ask again for an undated receipt while an operator is down", async (context) => {
   const buildDelayedOperator = (): Behavior => {
-    const firstAges = [buildOperator(1, 0, false)];
+    // The first of these may answer the unsigned read.
+    const firstAges = Array<Behavior>(2).fill(buildOperator(1, 0, false));
     return (url, body) => ((url === "/v1/receipts/ages" ? firstAges.pop() : OLD) ?? OLD)(url, body);
   };
   const client = await createSigningClient(context, [

@@ -127,7 +127,7 @@ test("allow for the delay of the reported time", async (context) => {
     "runExchange",
     async ({ path, period, timeoutMs }: Exchange<unknown>) => {
       await Promise.resolve();
-      if (path === "/v1/status") return 60_000 - (elapsedMs += 10_000);
+      if (path === "/v1/status") return ((elapsedMs += 10_000), NOW_MS);
       reads.push([period, timeoutMs]);
       throw new UnavailableError("no operator answered");
     },
@@ -162,7 +162,7 @@ for (const [clockErrorMs, expected] of [
     context.mock.method(pool, "runExchange", async ({ path, period = 0 }: Exchange<unknown>) => {
       await Promise.resolve();
       elapsedMs = 16_000;
-      if (path === "/v1/status") return -clockErrorMs;
+      if (path === "/v1/status") return NOW_MS + elapsedMs;
       endTimesMs.push(2_000 * (period + 1) - NOW_MS - startedAtMs);
       throw new UnavailableError("no operator answered");
     });
@@ -182,7 +182,7 @@ test("accept a current proof although the reported time is delayed", async (cont
   context.mock.method(pool, "runExchange", async (exchange: Exchange<unknown>) => {
     await Promise.resolve();
     if (exchange.path !== "/v1/status") return exchange.acceptResponse({}, {} as never);
-    if (elapsedMs === 0) return 60_000 - (elapsedMs = 10_000);
+    if (elapsedMs === 0) return NOW_MS - (elapsedMs = 10_000);
     throw new UnavailableError("no operator answered");
   });
   const reader = new FreshReader(

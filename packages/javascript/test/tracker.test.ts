@@ -195,3 +195,18 @@ test("report a suspension and its end once", async (context) => {
   await assert.rejects(pollSites(), { code: "malformed_request" });
   assert.equal(tracker.cursor, 0n);
 });
+
+test("report a suspension that has ended since the previous poll", async (context) => {
+  const { receipt } = JSON.parse(PROOF) as { receipt: Receipt };
+  const suspensions = [899_999_990, 899_999_991].map((period, site) => ({ site, period }));
+  const routes: Record<string, Behavior> = {
+    "/v1/checkpoints/latest": respondWith(getDocument("checkpoint").text),
+    "/v1/sites/suspended": respondWith(JSON.stringify({ sites: [], suspensions })),
+  };
+  const client = await createClient(context, [buildFeedOperator(() => undefined, routes)]);
+  const records = [0, 1].map((site) => ({ ...receipt, id: BigInt(site), site }));
+  const tracker = new AccountTracker(1, 0n, records, 899_999_990);
+  const expected = [false, true].map((is_active) => ({ site: 1, is_active, receipts: [1n] }));
+  assert.deepEqual((await client.pollAccount(tracker)).site_changes, expected);
+  assert.deepEqual((await client.pollAccount(tracker)).site_changes, []);
+});

@@ -24,7 +24,8 @@ with Client(Path(registry_file).read_bytes()) as client:
     portfolio = client.fetch_portfolio(parse_account_id(account))
     period = portfolio.receipts.checkpoint.period
     Path(output_directory, "portfolio.json").write_text(format_json(portfolio))
-    for holding in list_collateral(portfolio):
+    locks = client.fetch_pledge_locks(portfolio.account, portfolio.receipts.state)
+    for holding in list_collateral(portfolio, locks):
         receipt = holding.receipt
         totals[f"{get_commodity_name(receipt.commodity)} {receipt.unit}"] += receipt.quantity
         try:

@@ -95,6 +95,13 @@ def test_report_expired_period_of_a_third_at_timeout(create_client: ClientFactor
     expired = ([build_refusal("period_expired")] for _ in range(2))
     client = create_client(*expired, [NOT_READY], [NOT_READY], timeout_s=6)
     with pytest.raises(RefusedError, match="period_expired"):
+        client.fetch_proof(2, period=899_999_000)
+
+
+def test_report_no_expiry_while_a_member_may_keep_the_history(create_client: ClientFactory) -> None:
+    expired = ([build_refusal("period_expired")] for _ in range(3))
+    client = create_client(*expired, [NOT_READY], timeout_s=6)
+    with pytest.raises(UnavailableError, match="3 members do not keep this history"):
         client.fetch_title(2, period=899_999_000)
 
 
@@ -116,11 +123,7 @@ def test_refuse_old_proof_of_faulty_operator_with_slow_clock(create_client: Clie
         client.fetch_proof(2)
 
 
-def test_wait_for_sole_holder_of_history(
-    create_client: ClientFactory, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    # The holder answers a second after the others, or later on a loaded machine.
-    monkeypatch.setattr("vidalia.failover.driver._HOLDER_WAIT_MS", 10_000)
+def test_wait_for_sole_holder_of_history(create_client: ClientFactory) -> None:
     pruned = [build_refusal("period_expired")]
     client = create_client(
         pruned, pruned, pruned, [NOT_READY, build_acknowledgment(TEXTS["committed"])]

@@ -9,7 +9,7 @@ import pytest
 
 from mock_operators import NOW_MS, Behavior, ClientFactory, Reply, report_time, select_script
 from mock_operators import provide_client_factory as provide_client_factory
-from vidalia import AccountKey, SignedRequest, UnavailableError
+from vidalia import AccountKey, Cancel, SignedRequest, UnavailableError
 from vidalia.failover.driver import Call
 from vidalia.prior_versions import Age, VersionQuery
 from virtual_time import COMMITTEE, VirtualClock, answer_as_members, replace_exchanges
@@ -30,11 +30,9 @@ def report_signed_version(request: SignedRequest) -> None:
 def build_operator(version: int, age_ms: int, *, is_exact: bool = True) -> Behavior:
     def answer_call(url: str, body: bytes) -> Reply:
         if url == "/v1/receipts/ages":
+            time.sleep(0.005)  # Any later call is sent at least this long after the start.
             age = {"version": version, "age_ms": age_ms, "is_exact": is_exact}
             return 200, json.dumps({"ages": [age] * len(json.loads(body)["receipts"])})
-        if url == "/v1/receipts/5":
-            time.sleep(0.005)  # Any later call is sent at least this long after the start.
-            return 200, json.dumps({"id": 5, "version": version})
         return report_time(NOW_MS)[url][0]
 
     return answer_call
@@ -155,3 +153,14 @@ def test_decide_other_receipts_of_page_with_undated_one(
         (False, None),
         (True, 1),
     ]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a backdated holding")
+def test_sign_no_later_holding_that_one_operator_backdates(
+    create_client: ClientFactory,
+) -> None:
+    behaviors = [BACKDATED, REPLACED, REPLACED, REPLACED]
+    client = create_client(*behaviors, record_request=report_signed_version, listed=[0])
+    with pytest.raises(SigningCompleteError) as signed:
+        client.write_receipt(KEY, 5, Cancel)
+    assert signed.value.args == (UNPLEDGED_VERSION,)

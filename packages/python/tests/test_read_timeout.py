@@ -19,7 +19,7 @@ from mock_operators import (
 )
 from mock_operators import provide_client_factory as provide_client_factory
 from vectors import TEXTS
-from vidalia import AccountKey, Client, UnavailableError
+from vidalia import Client, UnavailableError
 from vidalia.failover.driver import Call, Exchange
 from virtual_time import VirtualClock, answer_as_members, replace_exchanges
 
@@ -64,9 +64,9 @@ def test_measure_clock_once_although_no_operator_answers(monkeypatch: pytest.Mon
         raise UnavailableError("no operator answered")
 
     replace_exchanges(monkeypatch, fail_exchange)
-    client = Client({**build_registry(["http://operator.invalid"]), "registry_id": "01" * 32})
+    client = Client(build_registry(["http://operator.invalid"]))
     for _ in range(2):
-        client.sign_operations(AccountKey(1, bytes(32)), [])
+        client._clock.check_offset()
     assert paths == ["/v1/status"]
 
 

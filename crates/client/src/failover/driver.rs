@@ -32,10 +32,6 @@ pub(crate) trait Exchange {
     fn build_call(&mut self, operator: usize) -> Call;
     fn handle_reply(&mut self, operator: usize, reply: Reply) -> Verdict;
     fn is_complete(&self) -> bool;
-    /// Returns a time that replaces a later timeout.
-    fn get_deadline(&self) -> Option<Instant> {
-        None
-    }
     /// Returns the start and the expiry of a write, as of [`Driver::get_now_ms`].
     fn get_lifetime_ms(&self) -> Option<Range<u64>> {
         None
@@ -216,7 +212,7 @@ impl Driver {
             deadline: Instant::now() + timeout,
             max_extension,
         };
-        let (mut deadline, mut last_error) = (state.deadline, "no operator answered".to_owned());
+        let (deadline, mut last_error) = (state.deadline, "no operator answered".to_owned());
         let (mut calls, mut start_times) = (FuturesUnordered::new(), Vec::new());
         while !exchange.is_complete() && Instant::now() < state.extend_deadline(deadline) {
             let (operators, wake_at_ms) = match state.poll_policy(exchange.get_lifetime_ms()) {
@@ -243,7 +239,6 @@ impl Driver {
                 .filter_map(|reply| reply.date_ms)
                 .for_each(&record_date);
             let (result, description) = self.evaluate_reply(exchange, operator, reply, started_at);
-            deadline = deadline.min(exchange.get_deadline().unwrap_or(deadline));
             state.update_policy(|attempts, pool, now_ms| {
                 attempts.finish_call(pool, now_ms, operator, result)
             });

@@ -66,6 +66,8 @@ pub enum Behavior {
     Delayed,
     /// Its first report of an age settles nothing, as after a delay. Then it is honest.
     UncertainOnce,
+    /// Responds after 100 ms, and every receipt has changed meanwhile.
+    RecentChange,
 }
 
 /// The committee that an operator proves.
@@ -204,6 +206,9 @@ async fn answer_call(operator: &Operator, uri: &Uri, body: Bytes) -> Response {
     if matches!(behavior, Behavior::Delayed) {
         tokio::time::sleep(Duration::from_secs(3)).await;
     }
+    if matches!(behavior, Behavior::RecentChange) {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
     if matches!(behavior, Behavior::SlowUplink) {
         let upload = operator.simulate_upload(&body, 500, 40);
         if (tokio::time::timeout(Duration::from_secs(10), upload).await).is_err() {
@@ -287,10 +292,15 @@ fn report_ages(operator: &Operator, behavior: Behavior) -> Response {
     if is_uncertain {
         *operator.behavior.lock() = Behavior::Honest;
     }
+    let is_recent = matches!(behavior, Behavior::RecentChange);
     let age = VersionAge {
         version: RECEIPT_VERSION + u32::from(matches!(behavior, Behavior::Forging)),
-        age_ms: if is_uncertain { 0 } else { MAX_VERSION_AGE_MS },
-        is_exact: false,
+        age_ms: if is_uncertain || is_recent {
+            0
+        } else {
+            MAX_VERSION_AGE_MS
+        },
+        is_exact: is_recent,
     };
     Json(AgesResponse {
         ages: vec![Some(age)],

@@ -3,7 +3,10 @@
 use std::{collections::BTreeSet, ops::Range};
 
 use vidalia_merkle::TreeView;
-use vidalia_types::{AccountId, Checkpoint, Receipt, ReceiptId, SiteId};
+use vidalia_types::{
+    AccountId, Checkpoint, Receipt, ReceiptId, SiteId,
+    queries::{SuspendedSites, Suspension},
+};
 
 use super::{MAX_LISTING_LENGTH, holdings::iterate_accounts};
 use crate::{LedgerError, LedgerReader, LedgerResult, error::require, records::ReceiptRecord};
@@ -31,10 +34,16 @@ impl LedgerReader {
     }
 
     /// Returns the sites that are suspended in the state of `checkpoint`, in order of id.
-    pub fn list_suspended_sites(&self, checkpoint: &Checkpoint) -> LedgerResult<Vec<SiteId>> {
+    pub fn list_suspended_sites(&self, checkpoint: &Checkpoint) -> LedgerResult<SuspendedSites> {
         let view = self.shared.views.lock().find_state(checkpoint)?;
         let suspended = (view.sites.sites.iter()).filter(|site| !site.limits.is_active);
-        Ok(suspended.map(|site| site.id).collect())
+        let periods = view.governance.state.get_suspension_periods().iter();
+        Ok(SuspendedSites {
+            sites: suspended.map(|site| site.id).collect(),
+            suspensions: Vec::from_iter(
+                periods.map(|(&site, &period)| Suspension { site, period }),
+            ),
+        })
     }
 
     /// Like `list_holdings`, for the state of `checkpoint`.

@@ -5,6 +5,7 @@ mod active_sites;
 mod checkpoints;
 mod holdings;
 mod holdings_scan;
+mod pledge_locks;
 mod recent_changes;
 mod shard;
 mod site_index;
@@ -14,6 +15,7 @@ mod terms_reads;
 use std::ops::Range;
 
 pub(crate) use holdings::Holdings;
+pub(crate) use pledge_locks::LockLog;
 pub(crate) use recent_changes::RecentChanges;
 pub use recent_changes::VersionHeight;
 pub(crate) use site_index::SiteIndex;

@@ -2,6 +2,7 @@
 
 mod admission;
 mod blocks;
+mod collateral;
 mod counts;
 mod deal_fuzz;
 mod deal_workload;

@@ -51,7 +51,7 @@ fn build_rekey(account: u32) -> Action {
 }
 
 /// Keys 1, 2 and 4 are officers, and keys 1 to 3 are appointed.
-fn start_registry(receipt_count: u64) -> Harness {
+pub fn start_registry(receipt_count: u64) -> Harness {
     let mut harness = Harness::new(receipt_count);
     assert_eq!(
         harness.approve_change(Change::Registrar(Some(build_appointment()))),
@@ -79,7 +79,7 @@ impl Harness {
         self.sign_with_keys(&deal, &Vec::from_iter(keys.iter().map(|key| (0, *key))))
     }
 
-    fn submit_acts(&mut self, actions: &[Action]) -> Outcome {
+    pub fn submit_acts(&mut self, actions: &[Action]) -> Outcome {
         let signed = self.sign_acts(actions, &[1, 2].map(create_key));
         self.submit_deal(&signed).1
     }

@@ -6,6 +6,7 @@ mod documents;
 mod errors;
 mod holdings;
 mod old_acknowledgments;
+mod pledge_locks;
 mod queries;
 pub(crate) mod read_pool;
 mod reads;
@@ -59,6 +60,10 @@ fn build_routes() -> Router<Api> {
         .route("/v1/receipts/ages", post(version_ages::get_version_ages))
         .route("/v1/receipts/{id}", get(reads::get_receipt))
         .route("/v1/accounts/{id}", get(reads::get_account))
+        .route(
+            "/v1/accounts/{id}/locks",
+            get(pledge_locks::list_pledge_locks),
+        )
         .route("/v1/sites/{id}", get(reads::get_site))
         .route(
             "/v1/sites/{id}/active",

@@ -22,8 +22,8 @@ use vidalia_types::{
     hash_parts,
     queries::{
         AnswerDigest, ChangeFilter, ChangePage, CursorPeriodQuery, DatedPage, DigestQuery,
-        HeightRange, MAX_PAGE_RECEIPTS, PageQuery, ReceiptPage, SerialRange, SuspendedSites,
-        get_cursor_height, get_first_cursor,
+        HeightRange, MAX_PAGE_RECEIPTS, PageQuery, ReceiptPage, SerialRange, get_cursor_height,
+        get_first_cursor,
     },
     signed_history::{CommitteeQuery, HISTORY_NAMESPACE, SignedHistory, build_history_message},
 };
@@ -143,7 +143,7 @@ async fn list_suspended_sites(
     api.run_read(CHANGE_SCAN_COST, move |api| {
         let sites =
             (api.core.frontend).read_proof(Some(period), LedgerReader::list_suspended_sites)?;
-        Ok(build_unproved_response(SuspendedSites { sites }))
+        Ok(build_unproved_response(sites))
     })
     .await
 }

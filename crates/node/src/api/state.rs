@@ -6,7 +6,9 @@ use tokio::time::{Instant, sleep};
 use vidalia_crypto::SigningKey;
 use vidalia_ledger::LedgerReader;
 use vidalia_replica::Capability;
-use vidalia_types::{Genesis, ReceiptId, RegistryId, api::ErrorCode, limits::MAX_CLOCK_LEAD_MS};
+use vidalia_types::{
+    Genesis, Height, ReceiptId, RegistryId, api::ErrorCode, limits::MAX_CLOCK_LEAD_MS,
+};
 
 use super::{
     errors::build_unready_error, holdings::HoldingsIndexer, read_pool::ReadPool,
@@ -71,16 +73,31 @@ impl ApiState {
 
     /// Waits until the operator has executed a block with `min_timestamp_ms` or later.
     pub(super) async fn wait_for_block(&self, min_timestamp_ms: u64) -> ApiResult<()> {
+        let is_executed = || self.core.frontend.get_executed_timestamp_ms() >= min_timestamp_ms;
+        (self.wait_for_execution(is_executed, ("timestamp_ms", min_timestamp_ms))).await
+    }
+
+    /// Waits until the operator has executed the block at `height`.
+    pub(super) async fn wait_for_height(&self, height: Height) -> ApiResult<()> {
+        let is_executed = || self.core.frontend.get_executed_height() >= height;
+        (self.wait_for_execution(is_executed, ("height", height.0))).await
+    }
+
+    /// The error names the awaited `field` of a block and its `minimum`.
+    async fn wait_for_execution(
+        &self,
+        is_executed: impl Fn() -> bool,
+        (field, minimum): (&str, u64),
+    ) -> ApiResult<()> {
         let deadline = Instant::now() + BLOCK_TIMEOUT;
         loop {
             self.check_capability(Capability::ReadState)?;
-            if self.core.frontend.get_executed_timestamp_ms() >= min_timestamp_ms {
+            if is_executed() {
                 return Ok(());
             }
             if Instant::now() >= deadline {
-                let message = format!(
-                    "the operator has executed no block with timestamp_ms {min_timestamp_ms} or later"
-                );
+                let message =
+                    format!("the operator has executed no block with {field} {minimum} or later");
                 return Err(ApiError::new(ErrorCode::NotReady, message));
             }
             sleep(BLOCK_POLL_INTERVAL).await;

@@ -6,20 +6,11 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use vidalia_cli::{
-    failure::{CommandResult, ExitStatus},
-    logging::initialize_logging,
-    output::Output,
-};
+use vidalia_cli::{failure::CommandResult, logging::initialize_logging, output::Output};
 use vidalia_gateway::{BearerToken, WebhookOptions, WebhookOrigin, start_gateway};
-use vidalia_node::{
-    config::ApiConfig,
-    http::serve_http,
-    listener::{bind_listener, raise_descriptor_limit},
-};
-use vidalia_system::shutdown::listen_for_shutdown;
+use vidalia_node::config::ApiConfig;
 
-use super::registry::RegistryArguments;
+use super::{registry::RegistryArguments, service::run_service};
 
 /// Exceeds the limits on calls in progress. A further connection evicts an old one.
 const MAX_CONNECTIONS: NonZero<u32> = NonZero::new(16_384).unwrap();
@@ -44,27 +35,25 @@ pub struct GatewayArguments {
 
 pub fn run_gateway(arguments: GatewayArguments, output: Output) -> CommandResult {
     let _log_guard = initialize_logging(output);
-    let client = arguments.registry.create_client()?;
     let token = BearerToken::load_file(&arguments.token_file)?;
-    let webhooks = (arguments.state_directory.as_deref()).map(|directory: &Path| WebhookOptions {
-        directory,
-        origins: arguments.webhook_origin,
-    });
     let config = ApiConfig {
         listen_address: arguments.listen_address,
         max_connections: MAX_CONNECTIONS,
         requests_per_second_per_address: 0,
     };
-    raise_descriptor_limit();
-    tokio::runtime::Runtime::new()?.block_on(async {
-        let (listener, shutdown) = (bind_listener(config.listen_address)?, listen_for_shutdown()?);
+    run_service(&arguments.registry, config, |client, address| {
+        let webhooks =
+            (arguments.state_directory.as_deref()).map(|directory: &Path| WebhookOptions {
+                directory,
+                origins: arguments.webhook_origin.clone(),
+            });
         let router = start_gateway(client, token, webhooks)?;
-        let address = listener.local_addr()?;
         tracing::info!(%address, "the gateway is listening");
         if !address.ip().to_canonical().is_loopback() {
-            tracing::warn!("listen_address is not on loopback, and the gateway has no TLS: the network can read the token and forge answers");
+            tracing::warn!(
+                "listen_address is not on loopback, and the gateway has no TLS: the network can read the token and forge answers"
+            );
         }
-        serve_http(listener, router, config, shutdown).await;
-        Ok(ExitStatus::Success)
+        Ok(router)
     })
 }

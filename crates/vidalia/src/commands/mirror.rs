@@ -12,24 +12,17 @@ use axum::{
     routing::{any, get},
 };
 use quick_cache::{Weighter, sync::Cache};
-use vidalia_cli::{
-    failure::{CommandResult, ExitStatus},
-    logging::initialize_logging,
-    output::Output,
-};
+use vidalia_cli::{failure::CommandResult, logging::initialize_logging, output::Output};
 use vidalia_client::{Client, ProofTarget, ReadError, get_unix_ms};
 use vidalia_node::{
     config::ApiConfig,
     http::{
         ApiError, ApiResult, CheckpointFeed, FairSemaphore, Format, NO_STORE, ProofSource,
         ProofSubject, build_block_proof_routes, build_proof_routes, encode_json, finish_router,
-        serve_http,
     },
-    listener::bind_listener,
     mirror_metrics::{MirrorCounters, spawn_metrics_server},
 };
 use vidalia_replica::{Restriction, ServingState};
-use vidalia_system::shutdown::listen_for_shutdown;
 use vidalia_types::{
     Checkpoint, Period,
     api::{ErrorCode, ProofsResponse},
@@ -37,7 +30,7 @@ use vidalia_types::{
 };
 
 use self::block_proofs::BlockMirror;
-use super::registry::RegistryArguments;
+use super::{registry::RegistryArguments, service::run_service};
 
 /// About 2 days of checkpoints, in 15 MB.
 const CACHED_CHECKPOINT_COUNT: usize = 100_000;
@@ -298,10 +291,22 @@ async fn get_committee_proof(State(mirror): State<Mirror>) -> ApiResult<impl Int
 
 pub fn run_mirror(arguments: MirrorArguments, output: Output) -> CommandResult {
     let _log_guard = initialize_logging(output);
+    let config = ApiConfig {
+        listen_address: arguments.listen_address,
+        requests_per_second_per_address: arguments.requests_per_second_per_address,
+        ..ApiConfig::default()
+    };
+    run_service(&arguments.registry, config, |client, address| {
+        tracing::info!(%address, "the mirror is listening");
+        start_mirror(&client, arguments.admin_listen_address)
+    })
+}
+
+fn start_mirror(client: &Client, admin_address: Option<SocketAddr>) -> anyhow::Result<Router> {
     let create_semaphore =
         |count: usize| Arc::new(FairSemaphore::new(count, count / ADDRESS_SHARE_DIVISOR));
     let mirror = Mirror {
-        client: arguments.registry.create_client()?.without_mirrors(),
+        client: client.without_mirrors(),
         feed: CheckpointFeed::default(),
         counters: MirrorCounters::default(),
         checkpoints: Arc::new(Cache::new(CACHED_CHECKPOINT_COUNT)),
@@ -313,37 +318,23 @@ pub fn run_mirror(arguments: MirrorArguments, output: Output) -> CommandResult {
         proof_reads: create_semaphore(MAX_PROOF_READS),
         checkpoint_reads: create_semaphore(MAX_CHECKPOINT_READS),
     };
-    let config = ApiConfig {
-        listen_address: arguments.listen_address,
-        requests_per_second_per_address: arguments.requests_per_second_per_address,
-        ..ApiConfig::default()
+    if let Some(address) = admin_address {
+        spawn_metrics_server(address, mirror.counters.clone(), mirror.feed.clone())?;
+    }
+    tokio::spawn(mirror.clone().follow_checkpoints());
+    // `not_found` would read as an operator's statement that a record or request does not exist.
+    let refuse_call = async || {
+        ApiError::new(
+            ErrorCode::Disabled,
+            "a mirror serves only checkpoints and proofs",
+        )
     };
-    vidalia_node::listener::raise_descriptor_limit();
-    tokio::runtime::Runtime::new()?.block_on(async {
-        let (listener, shutdown) = (
-            bind_listener(config.listen_address)?,
-            listen_for_shutdown()?,
-        );
-        tracing::info!(address = %listener.local_addr()?, "the mirror is listening");
-        if let Some(address) = arguments.admin_listen_address {
-            spawn_metrics_server(address, mirror.counters.clone(), mirror.feed.clone())?;
-        }
-        tokio::spawn(mirror.clone().follow_checkpoints());
-        // `not_found` would read as an operator's statement that a record or request does not exist.
-        let refuse_call = async || {
-            ApiError::new(
-                ErrorCode::Disabled,
-                "a mirror serves only checkpoints and proofs",
-            )
-        };
-        let permits = FairSemaphore::new(MAX_BLOCK_READS, MAX_BLOCK_READS / ADDRESS_SHARE_DIVISOR);
-        let blocks = BlockMirror::start(mirror.client.clone(), mirror.counters.clone(), permits);
-        let router: Router = build_proof_routes()
-            .merge(build_block_proof_routes().with_state(blocks))
-            .route("/v1/committee/proof", get(get_committee_proof))
-            .route("/v1/{*path}", any(refuse_call))
-            .with_state(mirror);
-        serve_http(listener, finish_router(router), config, shutdown).await;
-        Ok(ExitStatus::Success)
-    })
+    let permits = FairSemaphore::new(MAX_BLOCK_READS, MAX_BLOCK_READS / ADDRESS_SHARE_DIVISOR);
+    let blocks = BlockMirror::start(mirror.client.clone(), mirror.counters.clone(), permits);
+    let router: Router = build_proof_routes()
+        .merge(build_block_proof_routes().with_state(blocks))
+        .route("/v1/committee/proof", get(get_committee_proof))
+        .route("/v1/{*path}", any(refuse_call))
+        .with_state(mirror);
+    Ok(finish_router(router))
 }

@@ -24,6 +24,7 @@ mod registry;
 mod request_proof_file;
 mod restart;
 mod runtime;
+mod service;
 mod status;
 mod trader;
 mod writes;

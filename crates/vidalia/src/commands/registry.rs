@@ -10,7 +10,7 @@ use anyhow::Result;
 use vidalia_cli::secrets::read_secret;
 use vidalia_client::{Client, ClientOptions, RequestSigner};
 use vidalia_system::files::read_json;
-use vidalia_types::{AccountId, Acknowledgment, Operation, Signer};
+use vidalia_types::{AccountId, Acknowledgment, Operation, Signer, api::RegistryFile};
 use vidalia_workflows::key_file::StoredKey;
 
 use super::{interruption::run_interruptible_write, request_proof_file::RequestProofFile};
@@ -28,6 +28,15 @@ pub struct RegistryArguments {
 
 impl RegistryArguments {
     pub fn create_client(&self) -> Result<Client> {
+        self.create_client_of(&self.read_file()?)
+    }
+
+    pub fn read_file(&self) -> Result<RegistryFile> {
+        Ok(read_json(&self.registry)?)
+    }
+
+    /// Returns a client of `registry` with these options.
+    pub fn create_client_of(&self, registry: &RegistryFile) -> Result<Client> {
         let mut options = ClientOptions::default();
         if let Some(timeout) = self.timeout_seconds.map(Duration::from_secs) {
             (options.request_lifetime, options.read_timeout) = (timeout, timeout);
@@ -35,7 +44,7 @@ impl RegistryArguments {
             // Enough for 16 MB at 2 Mbit/s.
             options.max_timeout_extension = Duration::from_secs(64);
         }
-        Ok(Client::from_registry(&read_json(&self.registry)?)?.with_options(options))
+        Ok(Client::from_registry(registry)?.with_options(options))
     }
 }
 

@@ -165,6 +165,8 @@ async fn write_receipt<T: Into<Vec<Operation>>>(
     output: Output,
     build_operation: impl Fn(VersionedReceipt) -> T,
 ) -> CommandResult {
+    // The receipt can change while the key waits for a passphrase or a PIN.
+    let started_at = tokio::time::Instant::now();
     let Session {
         client,
         account,
@@ -172,6 +174,7 @@ async fn write_receipt<T: Into<Vec<Operation>>>(
         proof_file,
         ..
     } = arguments.signer.open_session()?;
+    let client = client.with_write_start(started_at);
     let (id, interruption, mut block_proof) = (arguments.receipt, listen_for_shutdown()?, None);
     let acknowledgment = run_interruptible_write(&proof_file, async |record| {
         if paths.block.is_none() {

@@ -257,35 +257,37 @@ async fn refuse_list_with_removed_repeated_reordered_or_foreign_entry() {
 }
 
 #[tokio::test]
-async fn report_unverified_site_of_pledge_in_receipt_and_title_proof() {
+async fn require_site_of_pledge_in_receipt_and_title_proof() {
     let cluster = TestCluster::start().await;
     let (workspace, key) = (&cluster.workspace, cluster.registry.group_public_key);
     workspace.check_write(7, "pledge --receipt 7 --to 9", 0);
+    let arguments = format!("verify proof.json --group-key {key} --receipt 7 --pledgee 9");
     for command in ["prove", "title"] {
         let options = "--registry net/registry.json --receipt 7 --output proof.json";
         workspace.check_command(&format!("{command} {options}"), 0);
-        let arguments = format!("verify proof.json --group-key {key} --receipt 7 --pledgee 9");
-        let text = String::from_utf8(workspace.run_command(&arguments).stdout).unwrap();
-        assert!(text.starts_with("valid\nNOT A COLLATERAL CHECK"), "{text}");
-        let output = workspace.run_command(&format!("{arguments} --json"));
-        let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
-        assert!(output.status.success() && report["valid"] == true);
-        assert_eq!(report["collateral_verified"], false);
-        let warning = report["warning"].as_str().unwrap();
-        assert!(
-            warning.contains("whether the site is suspended"),
-            "{warning}"
+        let (site_path, moved_path) = (
+            workspace.get_path("proof.json.site"),
+            workspace.get_path("moved"),
         );
-        assert!(
-            text.contains(warning) && String::from_utf8_lossy(&output.stderr).contains(warning)
+        fs::rename(&site_path, &moved_path).unwrap();
+        assert_eq!(workspace.check_command(&arguments, 1)["code"], "incomplete");
+        fs::rename(&moved_path, &site_path).unwrap();
+        assert_eq!(
+            workspace.check_command(&arguments, 0)["collateral_verified"],
+            true
         );
     }
-    let arguments = format!("verify proof.json --group-key {key} --receipt 7 --pledgee 9");
     let title = workspace.check_command(&arguments, 0);
     let pledged_at =
         jiff::Timestamp::from_millisecond(title["changes"][0]["timestamp_ms"].as_i64().unwrap());
     let past = workspace.check_command(&format!("{arguments} --at {}", pledged_at.unwrap()), 0);
     assert_eq!(past["collateral_verified"], false);
+    assert!(
+        past["warning"]
+            .as_str()
+            .unwrap()
+            .starts_with("NOT A COLLATERAL CHECK")
+    );
     workspace.check_command(
         "collateral --registry net/registry.json --receipt 7 --pledgee 9 --output proof.json",
         0,

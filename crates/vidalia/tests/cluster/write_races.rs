@@ -478,13 +478,11 @@ async fn start_cluster_without_index() -> TestCluster {
     .await
 }
 
-/// Makes each operator's unsigned record of a receipt one version too old.
+/// Makes each operator's unsigned report of a receipt one version too old.
 fn understate_version(_: OperatorId, uri: &Uri, json: &mut Value) {
-    if let Some(version) = json["version"]
-        .as_u64()
-        .filter(|_| uri.path() == "/v1/receipts/1")
-    {
-        json["version"] = json!(version - 1);
+    if uri.path() == "/v1/receipts/ages" && uri.query().is_none() {
+        let version = json["ages"][0]["version"].as_u64().unwrap();
+        json["ages"][0] = json!({"version": version - 1, "age_ms": 64_000, "is_exact": false});
     }
 }
 

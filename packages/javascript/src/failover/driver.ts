@@ -26,8 +26,6 @@ export const TRANSIENT_CODES = ["overloaded", "rate_limited", "not_ready"];
 const PENDING_CODES = ["not_signed", "internal"];
 /** Refusals of a period, history or an index that other operators may still keep. */
 const LOCAL_CODES = ["period_expired", "disabled"];
-/** Wait for the other operators after a quorum lacks history that one of them could prove. */
-const HOLDER_WAIT_MS = 4_000;
 const MAX_POLL_INTERVAL_MS = 1_000;
 /** `setTimeout` fires at once for a longer delay. */
 export const MAX_TIMER_MS = 2 ** 31 - 1;
@@ -145,14 +143,31 @@ class Refusals {
       return;
     }
     const error = this.findAgreedError(isLocal ? localCodes : [code]);
-    if (!error) return;
-    const mayHaveOtherHolder =
-      needsOptionalData &&
+    if (error && !this.#mayHaveOtherHolder(error)) throw error;
+  }
+
+  /** Returns the result of the exchange at its deadline. */
+  buildTimeoutError(lastError: string): Error {
+    const error = this.findAgreedError(LOCAL_CODES);
+    if (error && !this.#mayHaveOtherHolder(error)) return error;
+    const cause = error
+      ? `${this.#countRefusals()} members do not keep this history, and the others have not answered`
+      : "no valid answer before the timeout";
+    return new UnavailableError(`${cause}; last error: ${lastError}`);
+  }
+
+  /** Returns whether `error` is of history, of which one remaining member's proof would suffice. */
+  #mayHaveOtherHolder(error: Error): boolean {
+    return (
+      this.exchange.needsOptionalData === true &&
       error instanceof RefusedError &&
       LOCAL_CODES.includes(error.code) &&
-      this.#codes.countSources(...this.#messages.keys()) < this.group.apiUrls.length;
-    if (!mayHaveOtherHolder) throw error;
-    this.deadlineMs = Math.min(this.deadlineMs, nowMs + HOLDER_WAIT_MS);
+      this.#countRefusals() < this.group.apiUrls.length
+    );
+  }
+
+  #countRefusals(): number {
+    return this.#codes.countSources(...this.#messages.keys());
   }
 
   /** Returns the first of `codes` that more operators have given than can be faulty. */
@@ -275,10 +290,7 @@ export class FailoverDriver {
       cancelCalls(controllers, ["read", "block"].includes(traffic) ? SURPLUS_READ_MS : 0);
       attempts.closeCalls(getMonotonicMs());
     }
-    throw (
-      refusals.findAgreedError(LOCAL_CODES) ??
-      new UnavailableError(`no valid answer before the timeout; last error: ${lastError}`)
-    );
+    throw refusals.buildTimeoutError(lastError);
   }
 
   /** The call's controller is in `controllers` while the call is open. */

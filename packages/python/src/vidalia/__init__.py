@@ -60,7 +60,7 @@ from vidalia.operations import (
     Transfer,
     VersionedReceipt,
 )
-from vidalia.portfolio import Holding, list_collateral, list_holdings
+from vidalia.portfolio import Holding, PledgeLock, PledgeLocks, list_collateral, list_holdings
 from vidalia.registrar import Appointment, Hold, Rekey, build_act
 from vidalia.signing import (
     AccountKey,
@@ -125,6 +125,8 @@ __all__ = [
     "Operation",
     "PastResult",
     "Pledge",
+    "PledgeLock",
+    "PledgeLocks",
     "PortfolioProof",
     "ProofPage",
     "ProvedWrite",

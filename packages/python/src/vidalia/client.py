@@ -6,11 +6,11 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import replace
-from functools import partial
+from functools import cache, partial
 from typing import Self, TypeVar, Unpack, cast
 
 from vidalia.batcher import Batcher
-from vidalia.block_proof import BlockOptions
+from vidalia.block_proof import BlockOptions, BlockProof
 from vidalia.block_reader import (
     BlockReader,
     ProvedWrite,
@@ -48,6 +48,7 @@ from vidalia.formats import (
     Checkpoint,
     ReceiptProof,
     SiteProof,
+    StateSummary,
 )
 from vidalia.freshness import FreshReader, ProofRoute
 from vidalia.history import LookupOutage, RequestFinder, RequestLookup
@@ -57,7 +58,8 @@ from vidalia.operations import Enforce, Operation, Pledge, Release, Transfer, Ve
 from vidalia.operator_pool import OperatorPool
 from vidalia.page_sizer import MAX_PAGE_REQUESTS, MIN_PAGE_BYTES, PageSizer
 from vidalia.pages import map_pages, split_into_chunks
-from vidalia.portfolio import check_block_receipt, check_collateral
+from vidalia.pledge_locks import fetch_pledge_locks
+from vidalia.portfolio import PledgeLocks, check_block_receipt, check_collateral
 from vidalia.prior_versions import PriorVersionReader, VersionQuery
 from vidalia.registry import parse_registry
 from vidalia.signing import (
@@ -78,7 +80,7 @@ from vidalia.tracker import (
     list_suspended_sites,
 )
 from vidalia.verifier import Verifier
-from vidalia.versions import MAX_PAGE_RECEIPTS, VersionReader
+from vidalia.versions import MAX_PAGE_RECEIPTS, fetch_version_page
 
 T = TypeVar("T")
 
@@ -127,7 +129,6 @@ class Client:
         )
         self._clock = DeviceClock(self._pool, self.verifier.get_time_ms)
         self._reader = FreshReader(self._pool, self._clock, self._prove_time_ms)
-        self._versions = VersionReader(self._pool)
         self._bulk_sizer, shared_sizer = PageSizer(MIN_PAGE_BYTES), PageSizer(MIN_PAGE_BYTES)
         self._submissions = Batcher[SignedRequest, PageResult](
             lambda requests: shared_sizer.take_page(iter(requests)),
@@ -184,11 +185,26 @@ class Client:
     def check_collateral(self, receipts: Sequence[int], pledgee: int) -> BatchProof:
         """Returns a current proof of `receipts`, if all are collateral for `pledgee`.
 
-        Raises a `VerifyError` unless each is active, pledged to it and at a site in good standing.
+        Raises a `VerifyError` unless each is active, pledged to it, not locked and at a site in
+        good standing.
         """
         proof = self.fetch_batch_proof(receipts)
-        check_collateral(proof, pledgee)
+        self._check_collateral([proof], pledgee)
         return proof
+
+    def fetch_pledge_locks(self, pledgee: int, state: StateSummary) -> PledgeLocks:
+        """Returns the pledges that `pledgee` has locked for deals, for `list_collateral`.
+
+        `state` is that of a verified proof of the last minute.
+        """
+        return fetch_pledge_locks(self._pool, pledgee, state)
+
+    def _check_collateral(self, proofs: Sequence[BatchProof | BlockProof], pledgee: int) -> None:
+        for proof in proofs:  # A proved failure needs no members.
+            check_collateral(proof, pledgee)
+        fetch_locks = cache(partial(self.fetch_pledge_locks, pledgee))
+        for proof in proofs:
+            check_collateral(proof, pledgee, fetch_locks(proof.state))
 
     def fetch_block_proof(
         self, receipts: Sequence[int], **options: Unpack[BlockOptions]
@@ -218,11 +234,13 @@ class Client:
     ) -> VerifiedBlockProof:
         """Like `fetch_block_proof`, and raises a `VerifyError` for another `holder` or `pledgee`.
 
-        Naming `pledgee` also requires a site in good standing.
+        Naming `pledgee` also requires that the receipt is collateral.
         """
         expectation = Expectation(receipt, holder, pledgee, None)
         verified = self.fetch_block_proof([receipt], **options)
         check_block_receipt(verified.proof, expectation)
+        if pledgee is not OMITTED:
+            self._check_collateral([verified.proof], pledgee)
         return verified
 
     def check_block_collateral(
@@ -231,8 +249,7 @@ class Client:
         """Like `check_collateral`, with the proofs of `fetch_block_proofs`."""
         U32_CODEC.parse_value(pledgee, "pledgee")
         proofs = self.fetch_block_proofs(receipts, **options)
-        for verified in proofs:
-            check_collateral(verified.proof, pledgee)
+        self._check_collateral([verified.proof for verified in proofs], pledgee)
         return proofs
 
     def fetch_portfolio(self, account: int, *, period: int | None = None) -> PortfolioProof:
@@ -291,11 +308,18 @@ class Client:
         with get_tracker_lock(tracker):
             advanced = copy.copy(tracker)
             changes = advance_tracker(self._pool, advanced, proof)
-            # A long feed outlasts the time for which operators keep the period of `proof`.
-            sites = fetch_suspended_sites(self._pool, self.fetch_checkpoint().period)
-            update = AccountUpdate(changes, advanced.apply_suspensions(sites))
+            sites, recent_sites = self._fetch_suspended_sites(tracker, proof)
+            update = AccountUpdate(changes, advanced.apply_suspensions(sites, recent_sites))
             vars(tracker).update(vars(advanced))
             return update
+
+    def _fetch_suspended_sites(
+        self, tracker: AccountTracker, proof: AccountProof
+    ) -> tuple[frozenset[int], frozenset[int]]:
+        """`tracker` is about to advance to `proof`."""
+        # A long feed outlasts the time for which operators keep the period of `proof`.
+        period, end = self.fetch_checkpoint().period, proof.checkpoint.period
+        return fetch_suspended_sites(self._pool, period, tracker.cursor_period, end)
 
     def poll_account_changes(self, tracker: AccountTracker) -> list[Change]:
         """Like `poll_account`, but leaves the sites to a later call or reconciliation."""
@@ -329,9 +353,10 @@ class Client:
                 advance_tracker(self._pool, tracker, proof)
                 proof = self._reader.read_proof(route, verify_proof, None)
             portfolio = self._documents.fetch_portfolio(proof)
+            _, recent_sites = self._fetch_suspended_sites(tracker, proof)
             changes = advance_tracker(self._pool, tracker, proof)
             mismatches = tracker.reconcile_portfolio(portfolio)
-            site_changes = tracker.apply_suspensions(list_suspended_sites(portfolio))
+            site_changes = tracker.apply_suspensions(list_suspended_sites(portfolio), recent_sites)
             return Reconciliation(portfolio, changes, mismatches, site_changes)
 
     def fetch_site_proof(
@@ -427,9 +452,12 @@ class Client:
         return self._registry_id
 
     def sign_operations(self, key: AccountSigner, operations: Sequence[Operation]) -> SignedRequest:
-        """Signs `operations`, which apply all or nothing, with an expiry by the operators' time."""
+        """Signs `operations`, which apply all or nothing, with an expiry by the operators' time.
+
+        Raises `UnavailableError` if no operator has stated the time.
+        """
         self.fetch_registry_id()
-        return self._sign_with_offset(key, operations, self._clock.check_offset())
+        return self._sign_with_offset(key, operations, self._clock.fetch_signing_offset())
 
     def _sign_with_offset(
         self, key: AccountSigner, operations: Sequence[Operation], offset_ms: int
@@ -513,6 +541,9 @@ class Client:
                 return outage.error
             try:
                 return self.sign_operations(key, operations)
+            except UnavailableError as error:
+                outage.error = error
+                return error
             except Exception as error:  # Raising it would lose the results of earlier entries.
                 return error
 
@@ -525,7 +556,8 @@ class Client:
         The ledger rejects a request with a false version or an unknown receipt.
         """
         ids = [U32_CODEC.parse_value(receipt, "receipt") for receipt in receipts]
-        versions = map_pages(split_into_chunks(ids, MAX_PAGE_RECEIPTS), self._versions.fetch_page)
+        fetch_page = partial(fetch_version_page, self._pool)
+        versions = map_pages(split_into_chunks(ids, MAX_PAGE_RECEIPTS), fetch_page)
         return list(map(VersionedReceipt, ids, (version or 0 for version in versions)))
 
     def write_receipt(
@@ -536,8 +568,8 @@ class Client:
     ) -> Acknowledgment:
         """Submits the operation that `build_operation` returns for the version of `receipt`.
 
-        A release or an enforcement is signed only for the version that the receipt had when the
-        call began. Any other operation takes one operator's version, and after a conflict that one.
+        That is its version when the call began. One operator's statement of it suffices, except for
+        a release or an enforcement.
         """
         return self._write_receipt(key, receipt, build_operation, self.submit_request)
 
@@ -573,9 +605,9 @@ class Client:
             return submit_operation(operation)
 
         query = VersionQuery(U64_CODEC.parse_value(receipt, "receipt"))
-        stated_version = self._versions.fetch_version(query.receipt)
+        stated_version, kind = self._prior_versions.fetch_stated_version(query)
         operation = build_operation(VersionedReceipt(receipt, stated_version))
-        if isinstance(operation, Release | Enforce):
+        if kind != "old" or isinstance(operation, Release | Enforce):
             version = self._prior_versions.fetch_prior_version(query)
             if version != stated_version:
                 version = _UNPLEDGED_VERSION if version is None else version

@@ -8,16 +8,16 @@ from collections.abc import Callable
 from contextlib import suppress
 from threading import Lock
 
-from vidalia.codec import U64_CODEC
 from vidalia.committee import Committee
 from vidalia.errors import RefusedError, UnavailableError
 from vidalia.failover.driver import Call, Exchange, UnconfirmedError, get_monotonic_ms
-from vidalia.json_text import get_field
 from vidalia.operator_pool import OperatorPool
-from vidalia.time_floor import MAX_DRIFT_MS
+from vidalia.time_floor import parse_unix_ms
 
 _CONFIRMING_LEAD_MS = range(-2_000, 501)
 """A reported time confirms a clock that it leads by this. An HTTP date is rounded down to 1 s."""
+_MAX_DRIFT_MS = 500
+"""A larger change between the device's two clocks is a step or a suspension."""
 _MAX_SPREAD_MS = 1_000
 """Largest difference between the offsets of operators that agree."""
 _OFFSET_LIFETIME_MS = 10_000
@@ -43,6 +43,8 @@ class DeviceClock:
         self._confirmed_at_ms = -math.inf
         self._origin_ms = -math.inf
         """The device's time minus its monotonic time, at the last measurement."""
+        self._signing: tuple[int, float] = (0, -math.inf)
+        """The offset that dates requests, and the origin until whose change it holds."""
         self._measurement_lock = Lock()
         self._measurement_count = 0
         self._has_first_write = False
@@ -56,14 +58,39 @@ class DeviceClock:
     def check_offset(self) -> int:
         """Returns `offset_ms`, which is measured unless a recent response has confirmed it."""
         previous_count, now_ms = self._measurement_count, self.get_time_ms()
-        has_stepped = abs(now_ms - get_monotonic_ms() - self._origin_ms) > MAX_DRIFT_MS
-        if has_stepped or now_ms - self._confirmed_at_ms > _OFFSET_LIFETIME_MS:
+        if (
+            self._has_stepped(self._origin_ms)
+            or now_ms - self._confirmed_at_ms > _OFFSET_LIFETIME_MS
+        ):
             with self._measurement_lock:
                 # Concurrent calls share one measurement. If it fails, the last offset stays.
                 if self._measurement_count == previous_count:
                     self._update_offset()
                     self._measurement_count += 1
         return self.offset_ms
+
+    def fetch_signing_offset(self) -> int:
+        """Returns the offset by which a request is dated.
+
+        One that is dated too late can execute long after its call, so this raises
+        `UnavailableError` unless an operator states the time.
+        """
+
+        def accept_response(status: object, call: Call) -> int:
+            return parse_unix_ms(status) - self._get_origin_ms() - int(1_000 * call.sent_at_s)
+
+        deadline_ms = self._pool.compute_deadline_ms()
+        self.check_offset()
+        if self._has_stepped(self._signing[1]):
+            exchange = Exchange("/v1/status", accept_response, deadline_ms=deadline_ms)
+            stated_ms = self._pool.run_exchange(exchange)
+            with self._measurement_lock:
+                if self._has_stepped(self._signing[1]):
+                    self._update_offset()
+                # Without an agreement, one operator can only make a request expire earlier.
+                if self._has_stepped(self._signing[1]):
+                    self._signing = (min(stated_ms, 0), self._get_origin_ms())
+        return self._signing[0]
 
     def try_confirm_first_write(self, verify_end_ms: Callable[[object], int]) -> bool:
         """Returns whether this is the first write, and a checkpoint shows the clock is not fast.
@@ -89,11 +116,21 @@ class DeviceClock:
         """Returns whether a new measurement with signed answers has set `offset_ms`."""
         deadline_ms = self._pool.compute_deadline_ms(_STATUS_TIMEOUT_S)
         with suppress(RefusedError, UnavailableError):
-            self.offset_ms = self._pool.run_signed_read(
+            offset_ms = self._pool.run_signed_read(
                 deadline_ms, lambda committee: self._fetch_agreed_offset(committee, deadline_ms)
             )
+            self._set_offset(offset_ms)
             return True
         return False
+
+    def _get_origin_ms(self) -> int:
+        return self.get_time_ms() - get_monotonic_ms()
+
+    def _has_stepped(self, origin_ms: float) -> bool:
+        return abs(self._get_origin_ms() - origin_ms) > _MAX_DRIFT_MS
+
+    def _set_offset(self, offset_ms: int) -> None:
+        self.offset_ms, self._signing = offset_ms, (offset_ms, self._get_origin_ms())
 
     def _update_offset(self) -> None:
         # After a failure the last offset holds, or else each signature would wait for another.
@@ -102,16 +139,15 @@ class DeviceClock:
             if self._fetch_agreed_offset(None, self._pool.compute_deadline_ms(_STATUS_TIMEOUT_S)):
                 self.try_confirm_offset()
             else:
-                self.offset_ms = 0
+                self._set_offset(0)
         self._confirmed_at_ms = self.get_time_ms()
-        self._origin_ms = self._confirmed_at_ms - get_monotonic_ms()
+        self._origin_ms = self._get_origin_ms()
 
     def _fetch_agreed_offset(self, committee: Committee | None, deadline_ms: int) -> int:
         samples, expected_count = dict[str, int](), (committee or self._pool.listed).agreement_count
 
         def accept_response(status: object, call: Call) -> int:
-            unix_ms = U64_CODEC.parse_value(get_field(status, "unix_ms"), "unix_ms")
-            samples[call.source] = unix_ms - self.get_time_ms()
+            samples[call.source] = parse_unix_ms(status) - self.get_time_ms()
             for largest in samples.values():
                 count = sum(0 <= largest - other <= _MAX_SPREAD_MS for other in samples.values())
                 if count >= expected_count:

@@ -125,8 +125,10 @@ class DocumentReader:
                     later.request.block.height,
                     allows_mirrors=schedule.allows_mirrors(),
                 )
-            except RefusedError as error:
-                if error.code != "period_expired" or not is_period_used:
+            except (RefusedError, UnavailableError) as error:
+                # A silent member leaves that refusal unconfirmed.
+                is_other = isinstance(error, RefusedError) and error.code != "period_expired"
+                if is_other or not is_period_used:
                     raise
                 # A long title outlasts the time for which operators keep the state of a period.
                 period = self._reader.read_checkpoint(self._verifier.verify_checkpoint, None).period

@@ -117,11 +117,26 @@ def wait_for_change(pool: OperatorPool, tracker: AccountTracker) -> None:
     pool.listed.wait_for_any_response(f"{path}&wait_ms={WAIT_MS}")
 
 
-def fetch_suspended_sites(pool: OperatorPool, period: int) -> frozenset[int]:
-    def parse_sites(response: object) -> frozenset[int]:
-        if not isinstance(sites := get_field(response, "sites"), list):
-            raise_malformed("sites", "an array")
-        return frozenset(U32_CODEC.parse_value(site, "site") for site in sites)
+def fetch_suspended_sites(
+    pool: OperatorPool, period: int, start: int | None, end: int
+) -> tuple[frozenset[int], frozenset[int]]:
+    """Returns the sites that are suspended at `period`, and the recently suspended ones.
+
+    The last suspension of the latter began after period `start`, and by period `end`.
+    """
+
+    def parse_sites(response: object) -> tuple[frozenset[int], frozenset[int]]:
+        sites, suspensions = get_field(response, "sites"), get_field(response, "suspensions") or []
+        if not isinstance(sites, list) or not isinstance(suspensions, list):
+            raise_malformed("sites and suspensions", "arrays")
+        recent_sites = (
+            U32_CODEC.parse_value(get_field(entry, "site"), "site")
+            for entry in suspensions
+            if start is not None
+            and start < U64_CODEC.parse_value(get_field(entry, "period"), "period") <= end
+        )
+        suspended_sites = (U32_CODEC.parse_value(site, "site") for site in sites)
+        return frozenset(suspended_sites), frozenset(recent_sites)
 
     path = f"/v1/sites/suspended?period={period}&wait_ms={WAIT_MS}"
     return pool.fetch_agreed_value(path, parse_sites)

@@ -24,7 +24,7 @@ from vidalia.failover.pool import Traffic
 from vidalia.formats import Acknowledgment
 from vidalia.json_text import get_field, parse_response_json
 from vidalia.operator_pool import OperatorPool
-from vidalia.time_floor import TimeFloor
+from vidalia.time_floor import Floor, TimeFloor
 from vidalia.transport import WAIT_MS
 
 T = TypeVar("T")
@@ -112,14 +112,14 @@ class FreshReader:
         if period is not None:
             path = f"{route.path}?period={period}&wait_ms={WAIT_MS}{route.query}"
             return self._read_exact(route, path, verify_document, period)
-        started_at, lead_ms = time.monotonic(), 0
+        started_at, floor = time.monotonic(), None
         if after is None:
-            device_ms, later_ms = self._clock.get_time_ms(), self._get_later_time_ms()
-            lead_ms = self._floor.check_lead(self._pool.timeout_s - (time.monotonic() - started_at))
-            if (proved_period := self._prove_period_of_fast_clock(lead_ms)) is not None:
+            device_ms = self._get_later_time_ms()
+            elapsed_s = time.monotonic() - started_at
+            floor = self._floor.measure_floor(self._pool.timeout_s - elapsed_s)
+            if (proved_period := self._prove_period_of_fast_clock(floor)) is not None:
                 return self.read_proof(route, verify_document, max(proved_period, min_period))
-            floor_ms = device_ms + lead_ms + self._floor.delay_ms
-            timestamp_ms = max(later_ms, floor_ms) + MAX_CLOCK_LEAD_MS
+            timestamp_ms = max(device_ms, floor.start_ms) + MAX_CLOCK_LEAD_MS
         else:
             timestamp_ms = after.block.record.timestamp_ms
         min_period = U64_CODEC.parse_value(min_period, "min_period")
@@ -134,14 +134,13 @@ class FreshReader:
             build_path if after is None else path,
             verify_document,
             min_period,
-            after is None,
-            max(lead_ms, 0),
+            floor,
             time.monotonic() - started_at,
         )
 
-    def _prove_period_of_fast_clock(self, lead_ms: int) -> int | None:
+    def _prove_period_of_fast_clock(self, floor: Floor) -> int | None:
         """That block follows every acknowledged one, whatever any clock says."""
-        if -(lead_ms + self._floor.delay_ms) > _MAX_AWAITED_LEAD_MS:
+        if -(floor.lead_ms + floor.delay_ms) > _MAX_AWAITED_LEAD_MS:
             with suppress(UnavailableError):
                 deadline_ms = self._pool.compute_deadline_ms(_NONCE_TIMEOUT_S)
                 return get_period(self._prove_time_ms(deadline_ms))
@@ -203,10 +202,12 @@ class FreshReader:
         path: str | Callable[[], str],
         verify_document: Callable[..., T],
         min_period: int,
-        is_current: bool = False,
-        lead_ms: int = 0,
+        floor: Floor | None = None,
         measurement_s: float = 0,
     ) -> T:
+        """With a `floor`, the read includes every request that was acknowledged before it."""
+        lead_ms, delay_ms = (max(floor.lead_ms, 0), floor.delay_ms) if floor else (0, 0)
+
         def accept_response(response: object, _: Call) -> tuple[T, int]:
             checkpoint = reduce(get_field, route.checkpoint_fields, response)
             period = U64_CODEC.parse_value(get_field(checkpoint, "period"), "checkpoint.period")
@@ -225,23 +226,22 @@ class FreshReader:
             needs_optional_data=route.needs_optional_data,
             period=min_period,
             # With a slow clock, a current proof rests on the clock of the server.
-            prefers_mirrors=route.allows_mirrors and not is_current,
+            prefers_mirrors=route.allows_mirrors and floor is None,
             ready_in_s=self._get_remaining_s(min_period, lead_ms),
         )
-        value, period = self._run_live_exchange(exchange, measurement_s)
+        value, period = self._run_live_exchange(exchange, measurement_s, delay_ms)
         offset_ms = (
-            max(self._clock.check_offset(), lead_ms + self._floor.delay_ms)
-            if self._is_future(period)
-            else 0
+            max(self._clock.check_offset(), lead_ms + delay_ms) if self._is_future(period) else 0
         )
         check_period(period, None, self._clock.get_time_ms() + offset_ms)
         self.record_period(period)
         return value
 
-    def _run_live_exchange(self, exchange: Exchange[T], measurement_s: float) -> T:
+    def _run_live_exchange(self, exchange: Exchange[T], measurement_s: float, delay_ms: int) -> T:
         """If the clock is fast, names its offset once the wait is known to exceed the timeout.
 
-        `measurement_s` is the duration of the clock measurements before the read.
+        `measurement_s` is the duration of the clock measurements before the read, and `delay_ms`
+        that of its `Floor`.
         """
         timeout_s, cancellation = self._pool.timeout_s, Event()
 
@@ -253,7 +253,7 @@ class FreshReader:
         timer.daemon = True
         timer.start()
         # The timeout starts with the call or at the end of the period, whichever is later.
-        age_s = self._floor.delay_ms / 1_000 - exchange.ready_in_s
+        age_s = delay_ms / 1_000 - exchange.ready_in_s
         remaining_s = timeout_s - min(max(age_s, 0), measurement_s)
         try:
             return self._pool.run_exchange(

@@ -1,6 +1,6 @@
 """The checks of batch and portfolio proofs, except those of group signatures."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from itertools import pairwise
 from operator import attrgetter
@@ -25,6 +25,18 @@ _COUNTS_COMMITMENT_INDEX = 3
 
 
 @dataclass(frozen=True)
+class PledgeLock:
+    """Until `deadline_ms`, the pledgee cannot release or enforce, and `deal` can end the pledge."""
+
+    deal: bytes
+    deadline_ms: int
+
+
+PledgeLocks = Mapping[int, PledgeLock]
+"""The locks of one pledgee, by receipt id. No proof of a receipt shows them."""
+
+
+@dataclass(frozen=True)
 class Holding:
     """A receipt with its terms and its site."""
 
@@ -32,8 +44,13 @@ class Holding:
     terms: Terms
     site: Site
 
-    def find_collateral_error(self, pledgee: int) -> VerifyError | None:
-        """Returns why this is not active, pledged to `pledgee` and at a site in good standing."""
+    def find_collateral_error(
+        self, pledgee: int, locks: PledgeLocks | None = None
+    ) -> VerifyError | None:
+        """Returns why this is not collateral for `pledgee`, which has `locks`.
+
+        Collateral is active, pledged to it, at a site in good standing and not locked.
+        """
         pledgee = U32_CODEC.parse_value(pledgee, "pledgee")
         prefix = f"receipt {self.receipt.id} is not collateral"
         try:
@@ -42,6 +59,12 @@ class Holding:
             return VerifyError(error.code, f"{prefix}: {error}")
         if not self.site.limits.is_active:
             return VerifyError("site_inactive", f"{prefix}: site {self.site.id} is suspended")
+        if lock := locks and locks.get(self.receipt.id):
+            return VerifyError(
+                "encumbered",
+                f"{prefix}: the pledgee has locked it for deal {lock.deal.hex()}, and can neither "
+                f"release nor enforce it until the Unix time {lock.deadline_ms} ms",
+            )
         return None
 
 
@@ -72,19 +95,21 @@ def list_holdings(proof: BatchProof | BlockProof | PortfolioProof) -> list[Holdi
     return [holding for page in pages for holding in list_page_holdings(page)]
 
 
-def list_collateral(portfolio: PortfolioProof) -> list[Holding]:
+def list_collateral(portfolio: PortfolioProof, locks: PledgeLocks | None = None) -> list[Holding]:
     """Returns the holdings of a verified `portfolio` that are collateral for its account."""
     return [
         holding
         for holding in list_holdings(portfolio)
-        if holding.find_collateral_error(portfolio.account) is None
+        if holding.find_collateral_error(portfolio.account, locks) is None
     ]
 
 
-def check_collateral(proof: BatchProof | BlockProof, pledgee: int) -> None:
+def check_collateral(
+    proof: BatchProof | BlockProof, pledgee: int, locks: PledgeLocks | None = None
+) -> None:
     U32_CODEC.parse_value(pledgee, "pledgee")
     for holding in list_holdings(proof):
-        if error := holding.find_collateral_error(pledgee):
+        if error := holding.find_collateral_error(pledgee, locks):
             raise error
 
 

@@ -5,8 +5,9 @@ No block time counts, so no leader can backdate a change; see `docs/protocol/cli
 
 import math
 import time
-from dataclasses import dataclass
-from typing import Literal, NamedTuple
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, replace
+from typing import Literal, NamedTuple, TypeVar
 
 from vidalia.batcher import Batcher
 from vidalia.codec import U32_CODEC, U64_CODEC, BooleanCodec, raise_malformed
@@ -15,7 +16,9 @@ from vidalia.errors import UnavailableError
 from vidalia.failover.driver import Call, Exchange, UnconfirmedError, get_monotonic_ms
 from vidalia.json_text import get_field, parse_bulk_json
 from vidalia.operator_pool import OperatorPool
-from vidalia.versions import MAX_PAGE_RECEIPTS
+from vidalia.versions import MAX_PAGE_RECEIPTS, fetch_version
+
+T = TypeVar("T")
 
 _FIRST_ROUND_MS = 3_000
 """Only the first round waits for a quorum. Each later one asks all again, for twice as long."""
@@ -46,18 +49,20 @@ class VersionQuery:
         self.prior_version: int | None = None
         """None if the receipt has changed since the call began, or is unknown."""
 
-    def add_report(self, call: Call, age: Age | None) -> None:
+    def classify_age(self, call: Call, age: Age | None) -> _Report:
         # The monotonic clock stands still while the device is suspended.
         elapsed_s = time.monotonic() - self._started_at_s
         suspended_s = max(time.time() - self._started_at_unix_s - elapsed_s, 0)
         sent_ms = math.floor(1_000 * (call.sent_at_s - self._started_at_s))
         received_ms = math.ceil(1_000 * (call.received_at_s - self._started_at_s + suspended_s))
         if age is None or (age.is_exact and age.age_ms < sent_ms):
-            self._reports[call.source] = _Report(age.version if age else 0, "new")
-        elif age.age_ms >= received_ms:
-            self._reports[call.source] = _Report(age.version, "old")
-        elif not (known := self._reports.get(call.source)) or known.version != age.version:
-            self._reports[call.source] = _Report(age.version, "uncertain")
+            return _Report(age.version if age else 0, "new")
+        return _Report(age.version, "old" if age.age_ms >= received_ms else "uncertain")
+
+    def add_report(self, call: Call, age: Age | None) -> None:
+        report, known = self.classify_age(call, age), self._reports.get(call.source)
+        if report.kind != "uncertain" or not known or known.version != report.version:
+            self._reports[call.source] = report
 
     def try_decide(self, committee: Committee) -> None:
         needs_quorum = self.round_count == 0
@@ -90,12 +95,35 @@ def _parse_ages(response: object, count: int) -> list[Age | None]:
     ]
 
 
+def _build_ages_exchange(
+    queries: Sequence[VersionQuery], accept_response: Callable[[object, Call], T], deadline_ms: int
+) -> Exchange[T]:
+    return Exchange(
+        "/v1/receipts/ages",
+        accept_response,
+        lambda _: {"receipts": [query.receipt for query in queries]},
+        deadline_ms=deadline_ms,
+        parse_body=parse_bulk_json,
+    )
+
+
 class PriorVersionReader:
     def __init__(self, pool: OperatorPool) -> None:
         self._pool = pool
         self._batcher = Batcher[tuple[VersionQuery, int], None](
             lambda items: items[:MAX_PAGE_RECEIPTS], self._run_round, pool.timeout_s
         )
+        self._statements = Batcher[VersionQuery, _Report | None](
+            lambda queries: queries[:MAX_PAGE_RECEIPTS], self._fetch_statements, pool.timeout_s
+        )
+
+    def fetch_stated_version(self, query: VersionQuery) -> _Report:
+        """Returns one operator's unsigned report. Concurrent calls share pages.
+
+        Raises `RefusedError` for an unknown receipt.
+        """
+        report = self._statements.run_item(query)
+        return report or _Report(fetch_version(self._pool, query.receipt), "uncertain")
 
     def fetch_prior_version(self, query: VersionQuery) -> int | None:
         """Concurrent calls share pages. Raises `RefusedError` or `UnavailableError`."""
@@ -112,6 +140,15 @@ class PriorVersionReader:
             ) from None
         return query.prior_version
 
+    def _fetch_statements(
+        self, queries: list[VersionQuery], deadline_ms: int
+    ) -> list[_Report | None]:
+        def accept_response(response: object, call: Call) -> list[_Report | None]:
+            pairs = zip(queries, _parse_ages(response, len(queries)), strict=True)
+            return [query.classify_age(call, age) if age else None for query, age in pairs]
+
+        return self._pool.run_exchange(_build_ages_exchange(queries, accept_response, deadline_ms))
+
     def _run_round(self, items: list[tuple[VersionQuery, int]], _: int) -> list[None]:
         """Each item has the deadline of its query."""
         queries, deadline_ms = [query for query, _ in items], max(item[1] for item in items)
@@ -125,17 +162,10 @@ class PriorVersionReader:
                 raise UnconfirmedError("too few members date the version before the call")
 
         round_ms = _FIRST_ROUND_MS << min(query.round_count for query in queries)
-        exchange = Exchange(
-            "/v1/receipts/ages",
-            accept_response,
-            lambda _: {"receipts": [query.receipt for query in queries]},
-            committee=committee,
-            needs_agreement=True,
-            deadline_ms=min(deadline_ms, get_monotonic_ms() + round_ms),
-            parse_body=parse_bulk_json,
-        )
+        round_deadline_ms = min(deadline_ms, get_monotonic_ms() + round_ms)
+        exchange = _build_ages_exchange(queries, accept_response, round_deadline_ms)
         try:
-            self._pool.run_exchange(exchange)
+            self._pool.run_exchange(replace(exchange, committee=committee, needs_agreement=True))
         except UnavailableError as error:
             for query in queries:
                 query.round_count, query.last_error = query.round_count + 1, str(error)

@@ -11,7 +11,7 @@ from vidalia.json_text import Variant, format_json, parse_json
 from vidalia.registrar import Appointment, Hold, Rekey
 from vidalia.statement import check_path
 
-_SYSTEM_TABLE_INDEX = 4
+SYSTEM_TABLE_INDEX = 4
 """The index of the table's head in the system tree."""
 
 SystemKey: TypeAlias = int | bytes | Variant
@@ -177,10 +177,10 @@ def build_rekey_key(account: int) -> SystemKey:
 def check_system_inclusion(proof: SystemProof, key: SystemKey) -> None:
     """Checks that the state of `proof` has the record of `key`, or has none."""
     target, system = encode_key(key), proof.state.system
-    is_covered = system.size <= _SYSTEM_TABLE_INDEX
+    is_covered = system.size <= SYSTEM_TABLE_INDEX
     if inclusion := proof.inclusion:
         table, leaf = inclusion.table, inclusion.leaf
-        check_path("system", table, _SYSTEM_TABLE_INDEX, system, inclusion.table_path)
+        check_path("system", table, SYSTEM_TABLE_INDEX, system, inclusion.table_path)
         check_path("system table", leaf, inclusion.index, table, inclusion.path)
         own, following = encode_key(leaf.key), encode_key(leaf.next_key)
         is_covered = own <= target < following if own < following else not following <= target < own

@@ -1,8 +1,8 @@
 """The time of an honest operator, measured so that no faulty operator can lower it."""
 
-import math
 from collections.abc import Callable
 from threading import Lock
+from typing import NamedTuple
 
 from vidalia.codec import U64_CODEC
 from vidalia.committee import Committee
@@ -11,68 +11,88 @@ from vidalia.failover.driver import Call, Exchange, UnconfirmedError, get_monoto
 from vidalia.json_text import get_field
 from vidalia.operator_pool import OperatorPool
 
-_LIFETIME_MS = 60_000
-MAX_DRIFT_MS = 500
-"""A larger change between the device's two clocks is a step or a suspension."""
-_SLOW_MEASUREMENT_MS = 2_000
-"""A slower measurement delays each live read by its duration, so it holds only this long."""
 _MAX_PLAUSIBLE_LEAD_MS = 200
 _UNCONFIRMED_MESSAGE = "too few operators answer to confirm the time"
+
+
+class Floor(NamedTuple):
+    """One measurement, as a call that began before it sees it."""
+
+    start_ms: int
+    """No earlier than an honest operator's clock at the start of the call."""
+    lead_ms: int
+    """By how much the operators' time led the device's at the end of the measurement."""
+    delay_ms: int
+    """The duration of the measurement, by which `lead_ms` can be too low."""
+
+
+class _Measurement(NamedTuple):
+    sequence: int
+    """The number of measurements that began before this one."""
+    operator_ms: int
+    """No earlier than an honest operator's clock at the monotonic time `sent_at_ms`."""
+    sent_at_ms: int
+    lead_ms: int
+    delay_ms: int
+
+
+def parse_unix_ms(status: object) -> int:
+    return U64_CODEC.parse_value(get_field(status, "unix_ms"), "unix_ms")
 
 
 class TimeFloor:
     def __init__(self, pool: OperatorPool, get_time_ms: Callable[[], int]) -> None:
         self._pool, self._get_time_ms = pool, get_time_ms
-        self._lead_ms, self._origin_ms, self._expires_at_ms = 0, 0, -math.inf
+        self._started_count = 0
+        self._last: _Measurement | None = None
         self._lock = Lock()
-        self.delay_ms = 0
-        """The duration of the last measurement, by which its lead can be too low."""
 
-    def check_lead(self, timeout_s: float) -> int:
-        """Returns by how much an honest operator's clock leads the device's.
+    def measure_floor(self, timeout_s: float) -> Floor:
+        """Returns a measurement that begins after this call.
 
-        Raises `UnavailableError` if too few operators answer within `timeout_s`.
+        No clock of the device shows the age of an earlier one, because both stand still while a
+        virtual machine is paused. Raises `UnavailableError` if too few operators answer within
+        `timeout_s`.
         """
-        started_at_ms = get_monotonic_ms()
+        started_at_ms, min_sequence = get_monotonic_ms(), self._started_count
+        # The calls that wait here share the next measurement.
         if not self._lock.acquire(timeout=max(timeout_s, 0)):
             raise UnavailableError(_UNCONFIRMED_MESSAGE)
         try:
-            drift_ms = self._get_time_ms() - get_monotonic_ms() - self._origin_ms
-            # Concurrent calls share one measurement.
-            if started_at_ms >= self._expires_at_ms or abs(drift_ms) > MAX_DRIFT_MS:
-                self._update_lead(started_at_ms + int(1_000 * timeout_s))
-            return self._lead_ms
+            if self._last is None or self._last.sequence < min_sequence:
+                self._last = self._run_measurement(started_at_ms + int(1_000 * timeout_s))
+            _, operator_ms, sent_at_ms, lead_ms, delay_ms = self._last
+            return Floor(operator_ms - (sent_at_ms - started_at_ms), lead_ms, delay_ms)
         except (RefusedError, UnavailableError) as error:
             raise UnavailableError(f"{_UNCONFIRMED_MESSAGE}: {error}") from None
         finally:
             self._lock.release()
 
-    def _update_lead(self, deadline_ms: int) -> None:
-        # The duration of the measurement delays reads, so it excludes this one.
+    def _run_measurement(self, deadline_ms: int) -> _Measurement:
         self._pool.fetch_committee(deadline_ms)
-        started_at_ms, device_ms = get_monotonic_ms(), self._get_time_ms()
-        self._lead_ms = self._pool.run_signed_read(
-            deadline_ms, lambda committee: self._fetch_lead(committee, deadline_ms)
+        sequence = self._started_count
+        self._started_count += 1
+        sent_at_ms, device_ms = get_monotonic_ms(), self._get_time_ms()
+        operator_ms = self._pool.run_signed_read(
+            deadline_ms, lambda committee: self._fetch_operator_time(committee, deadline_ms)
         )
-        self.delay_ms = max(min(self._get_time_ms() - device_ms, deadline_ms - started_at_ms), 0)
-        lifetime_ms = _SLOW_MEASUREMENT_MS if self.delay_ms > _SLOW_MEASUREMENT_MS else _LIFETIME_MS
-        self._origin_ms, self._expires_at_ms = (
-            device_ms - started_at_ms,
-            started_at_ms + lifetime_ms,
-        )
+        now_ms = self._get_time_ms()
+        # The monotonic clock stands still while the device is suspended.
+        delay_ms = max(get_monotonic_ms() - sent_at_ms, now_ms - device_ms)
+        return _Measurement(sequence, operator_ms, sent_at_ms, operator_ms - now_ms, delay_ms)
 
-    def _fetch_lead(self, committee: Committee, deadline_ms: int) -> int:
+    def _fetch_operator_time(self, committee: Committee, deadline_ms: int) -> int:
         samples = dict[str, int]()
 
         def accept_response(status: object, call: Call) -> int:
-            unix_ms = U64_CODEC.parse_value(get_field(status, "unix_ms"), "unix_ms")
-            samples[call.source] = unix_ms - self._get_time_ms()
-            leads_ms, count = sorted(samples.values()), committee.agreement_count
-            if len(leads_ms) >= committee.quorum:
-                return leads_ms[-count]
-            if len(leads_ms) >= count and leads_ms[count - 1] <= _MAX_PLAUSIBLE_LEAD_MS:
-                return leads_ms[count - 1]
-            raise UnconfirmedError(f"only {len(leads_ms)} members have signed their time")
+            samples[call.source] = parse_unix_ms(status)
+            times_ms, count = sorted(samples.values()), committee.agreement_count
+            if len(times_ms) >= committee.quorum:
+                return times_ms[-count]
+            plausible_ms = self._get_time_ms() + _MAX_PLAUSIBLE_LEAD_MS
+            if len(times_ms) >= count and times_ms[count - 1] <= plausible_ms:
+                return times_ms[count - 1]
+            raise UnconfirmedError(f"only {len(times_ms)} members have signed their time")
 
         return self._pool.run_exchange(
             Exchange(

@@ -35,8 +35,10 @@ class Title:
         records = []
         if genesis and current.id < genesis.test_state.receipt_count:
             holder = current.id % genesis.test_state.account_count
+            # A generated receipt may be retired from the start, and then has no later version.
+            status = "active" if current.version else current.status
             records.append(
-                (0, replace(current, holder=holder, pledgee=None, version=0, status="active"))
+                (0, replace(current, holder=holder, pledgee=None, version=0, status=status))
             )
         for change in self.changes:
             receipts = list_changed_receipts(records[-1][1] if records else current, change)

@@ -116,8 +116,17 @@ class AccountTracker:
                 break
         return applied
 
-    def apply_suspensions(self, suspended_sites: frozenset[int]) -> list[SiteChange]:
-        """Returns the sites of `receipts` whose standing `suspended_sites` changes."""
+    def apply_suspensions(
+        self, suspended_sites: frozenset[int], recent_sites: frozenset[int] = frozenset()
+    ) -> list[SiteChange]:
+        """Returns the sites of `receipts` whose standing `suspended_sites` changes.
+
+        The `recent_sites` have been suspended since the last call, so each of them that is active
+        again gets both changes.
+        """
+        if recent_sites:
+            changes = self.apply_suspensions(suspended_sites | recent_sites)
+            return changes + self.apply_suspensions(suspended_sites)
         ids_by_site = defaultdict[int, list[int]](list)
         for receipt in self.receipts.values():
             ids_by_site[receipt.site].append(receipt.id)
@@ -153,6 +162,9 @@ class AccountTracker:
             return False
         if not is_consecutive:
             self.gaps.add(change.receipt)
+        # A release does not name the holder, and its signer has no right in the receipt afterwards.
+        if not known and change.kind == "release":
+            return True
         for receipt in list_changed_receipts(known or _build_template(change), change):
             if is_in_portfolio(receipt, self.account):
                 self.receipts[receipt.id] = receipt

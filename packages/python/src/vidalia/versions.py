@@ -2,7 +2,6 @@
 
 from collections.abc import Sequence
 
-from vidalia.batcher import Batcher
 from vidalia.codec import U32_CODEC, raise_malformed
 from vidalia.errors import check_equal
 from vidalia.failover.driver import Exchange
@@ -27,42 +26,20 @@ def _parse_versions(response: object, ids: Sequence[int]) -> list[int | None]:
     ]
 
 
-class VersionReader:
-    def __init__(self, pool: OperatorPool) -> None:
-        self._pool = pool
-        self._batcher = Batcher[int, int | None](
-            lambda ids: ids[:MAX_PAGE_RECEIPTS],
-            lambda ids, deadline_ms: (
-                self.fetch_page(ids, deadline_ms)
-                if len(ids) > 1
-                else [self._fetch_single_version(ids[0], deadline_ms)]
-            ),
-            pool.timeout_s,
+def fetch_version_page(pool: OperatorPool, ids: Sequence[int]) -> list[int | None]:
+    """Returns None for an unknown receipt."""
+    return pool.run_exchange(
+        Exchange(
+            "/v1/receipts",
+            lambda response, _: _parse_versions(response, ids),
+            lambda _: {"receipts": ids},
+            parse_body=parse_bulk_json,
         )
+    )
 
-    def fetch_version(self, receipt: int) -> int:
-        """Concurrent calls share pages. Raises `RefusedError` for an unknown receipt."""
-        version = self._batcher.run_item(receipt)
-        return self._fetch_single_version(receipt) if version is None else version
 
-    def fetch_page(self, ids: Sequence[int], deadline_ms: int | None = None) -> list[int | None]:
-        """Returns None for an unknown receipt."""
-        return self._pool.run_exchange(
-            Exchange(
-                "/v1/receipts",
-                lambda response, _: _parse_versions(response, ids),
-                lambda _: {"receipts": ids},
-                parse_body=parse_bulk_json,
-                deadline_ms=deadline_ms,
-            )
-        )
-
-    def _fetch_single_version(self, receipt: int, deadline_ms: int | None = None) -> int:
-        path = f"/v1/receipts/{receipt}"
-        return self._pool.run_exchange(
-            Exchange(
-                path,
-                lambda response, _: _parse_version(response, receipt),
-                deadline_ms=deadline_ms,
-            )
-        )
+def fetch_version(pool: OperatorPool, receipt: int) -> int:
+    """Raises `RefusedError` for an unknown receipt."""
+    return pool.run_exchange(
+        Exchange(f"/v1/receipts/{receipt}", lambda response, _: _parse_version(response, receipt))
+    )

@@ -308,6 +308,15 @@ fn add_record_routes(document: &mut Document) {
 fn add_listing_routes(document: &mut Document) {
     document
         .add_route(
+            "GET /v1/accounts/{id}/locks",
+            "listPledgeLocks",
+            "The pledges that an account had locked for deals after a recent block, unproved",
+        )
+        .with_path::<AccountId>()
+        .with_query::<vidalia_types::PledgeLocksQuery>()
+        .with_response::<vidalia_types::PledgeLocksResponse>(200, "The locks");
+    document
+        .add_route(
             "GET /v1/sites/suspended",
             "listSuspendedSites",
             "The sites that are suspended at a checkpoint, unproved",

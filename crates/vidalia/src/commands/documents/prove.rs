@@ -33,7 +33,7 @@ pub struct ProveArguments {
     /// Id of the receipt
     #[arg(long, value_name = "ID")]
     receipt: ReceiptId,
-    /// File to write. Without --block, FILE.site gets the proof of the site, for `verify --unencumbered`
+    /// File to write. Without --block, FILE.site gets the proof of the site, for `verify --pledgee` and `--unencumbered`
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
     /// Prove against this recent period [default: the current one, so that the proof includes
@@ -91,19 +91,23 @@ pub async fn prove_receipt(arguments: ProveArguments, output: Output) -> Command
         .map_or(ProofTarget::Current, ProofTarget::Period);
     let proof = client.fetch_proof(arguments.receipt, target).await?;
     write_checked_json(&arguments.output, &proof, &check_state_proof)?;
-    // The receipt proof is valid by itself, and `verify --unencumbered` refuses it without the site.
-    if let Err(error) = save_site_proof(&client, &proof, &arguments.output).await {
-        print_diagnostic(format_args!(
-            "the proof of site {} was not saved, so `verify --unencumbered` refuses this receipt proof: {error}",
-            proof.receipt.site
-        ));
-    }
+    save_site_proof(&client, &proof, &arguments.output).await;
     CheckpointReport::from_receipt_proof(&proof).print_after_write(Some(&arguments.output), output);
     Ok(ExitStatus::Success)
 }
 
 /// Saves the proof of the site of `proof`, at the same checkpoint, beside the file `proof_path`.
-async fn save_site_proof(
+/// That file is valid by itself, so a failure is only reported.
+pub async fn save_site_proof(client: &Client, proof: &ReceiptProof, proof_path: &Path) {
+    if let Err(error) = write_site_proof(client, proof, proof_path).await {
+        print_diagnostic(format_args!(
+            "the proof of site {} was not saved, so `verify --pledgee` and `--unencumbered` refuse this proof: {error}",
+            proof.receipt.site
+        ));
+    }
+}
+
+async fn write_site_proof(
     client: &Client,
     proof: &ReceiptProof,
     proof_path: &Path,
@@ -132,15 +136,18 @@ pub async fn check_collateral(arguments: CollateralArguments, output: Output) ->
             ..Claim::default()
         };
         let holdings = proofs.iter().flat_map(BlockProof::iterate_holdings);
-        let report = CollateralReport::new(BlockReport::new(&proofs, &claim), holdings, pledgee);
+        let locks = client.fetch_block_locks(pledgee, &proofs).await?;
+        let receipts = BlockReport::with_locks(&proofs, &claim, &locks);
+        let report = CollateralReport::new(receipts, holdings, pledgee, &locks);
         return Ok(print_verdict(&report, path, output));
     }
     let proof = client.fetch_batch_proof(ids, ProofTarget::Current).await?;
     if let Some(path) = path {
         write_compact_json(path, &proof, &check_state_proof)?;
     }
-    let receipts = CheckpointReport::from_batch_proof(&proof, Some(pledgee));
-    let report = CollateralReport::new(receipts, proof.iterate_holdings(), pledgee);
+    let locks = client.fetch_pledge_locks(pledgee, &proof.state).await?;
+    let receipts = CheckpointReport::from_batch_proof(&proof, Some(pledgee), &locks);
+    let report = CollateralReport::new(receipts, proof.iterate_holdings(), pledgee, &locks);
     Ok(print_verdict(&report, path, output))
 }
 

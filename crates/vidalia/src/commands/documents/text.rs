@@ -240,6 +240,10 @@ impl Describe for ListedReceipt<'_> {
         if self.is_site_active == Some(false) {
             row += &format!("  SITE {} SUSPENDED", receipt.site);
         }
+        row.extend(self.lock.map(|lock| {
+            let (deal, deadline) = (lock.deal.to_string(), format_time(lock.deadline_ms));
+            format!("  LOCKED for deal {deal:.16} until {deadline}")
+        }));
         row
     }
 }

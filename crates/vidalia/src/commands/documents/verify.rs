@@ -47,11 +47,12 @@ pub struct VerifyArguments {
     /// Require this holder
     #[arg(long, value_name = "ACCOUNT")]
     holder: Option<AccountId>,
-    /// Require this pledgee. Only a batch or block proof also shows that the site is not suspended
+    /// Require this pledgee, and without --at that the site is not suspended. A receipt or title
+    /// proof needs the file FILE.site that `prove` and `title` write beside it
     #[arg(long, value_name = "ACCOUNT")]
     pledgee: Option<AccountId>,
-    /// Require that --holder can sell: no pledge, no lock and no suspension of the site. A receipt
-    /// proof needs the file FILE.site that `prove` writes beside it
+    /// Require that --holder can sell: no pledge, no lock and no suspension of the site. It needs
+    /// FILE.site like --pledgee
     #[arg(long, requires = "holder", conflicts_with = "pledgee")]
     unencumbered: bool,
     /// Check the receipt of a title proof as it was at this time, such as 2026-10-14T17:00:00-05:00
@@ -101,9 +102,9 @@ pub fn verify_file(arguments: &VerifyArguments, output: Output) -> CommandResult
         File::open(&arguments.file).map_err(build_file_error)?,
         arguments.build_claim(),
     );
-    let site_document = match claim.is_unencumbered {
-        true => read_site_proof(&arguments.file)?,
-        false => None,
+    let site_document = match claim.find_site_option() {
+        Some(_) => read_site_proof(&arguments.file)?,
+        None => None,
     };
     let (verifier, site_document) = (Verifier::new(key), site_document.as_deref());
     let error = match verify_document(&verifier, file, site_document, &claim, get_unix_ms()) {

@@ -23,6 +23,7 @@ use vidalia_workflows::{
 use crate::commands::{
     documents::{
         files::{check_state_proof, write_compact_json},
+        prove::save_site_proof,
         text::{Describe, describe_changes, format_time},
     },
     registry::RegistryArguments,
@@ -106,6 +107,7 @@ pub async fn show_title(arguments: TitleArguments, output: Output) -> CommandRes
         .await?;
     if let Some(path) = &arguments.output {
         write_compact_json(path, &title.proof, &check_state_proof)?;
+        save_site_proof(&client, &title.proof.current, path).await;
     }
     // The text has no cursors.
     let has_feed_cursors = output == Output::Json && add_feed_cursors(&client, &mut title).await;

@@ -69,7 +69,8 @@ async fn write_portfolio(
         result => result?,
     };
     write_compact_json(path, &proof, &check_state_proof)?;
-    let report = PortfolioReport::new(&proof)?;
+    let locks = (client.fetch_pledge_locks(proof.account, &proof.receipts.state)).await?;
+    let report = PortfolioReport::new(&proof, &locks)?;
     print_portfolio(
         &report,
         &report,
@@ -103,9 +104,11 @@ pub async fn show_holdings(arguments: HoldingsArguments, output: Output) -> Comm
         result => result?,
     };
     let next_cursor = page.next_cursor.map(encode_cursor);
-    let receipts = Vec::from_iter(
-        (page.proofs.iter()).map(|proof| ListedReceipt::new(&proof.receipt, &proof.terms)),
-    );
+    let suspended_sites = client.fetch_suspensions(page.period).await?.sites;
+    let receipts = Vec::from_iter(page.proofs.iter().map(|proof| ListedReceipt {
+        is_site_active: Some(!suspended_sites.contains(&proof.receipt.site)),
+        ..ListedReceipt::new(&proof.receipt, &proof.terms)
+    }));
     let mut lines = Vec::from_iter(receipts.iter().map(Describe::describe));
     lines.insert(0, format_table_header());
     lines.extend(next_cursor.map(|cursor| format!("next page: --cursor {cursor}")));

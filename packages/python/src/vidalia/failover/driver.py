@@ -31,8 +31,6 @@ _PENDING_CODES = ("not_signed", "internal")
 _LOCAL_CODES = ("period_expired", "disabled")
 """Refusals of a period, history or an index that other operators may still keep."""
 _MAX_POLL_INTERVAL_MS = 1_000
-_HOLDER_WAIT_MS = 4_000
-"""Wait for the other operators after a quorum lacks history that one of them could prove."""
 
 
 class PendingError(VidaliaError):
@@ -180,16 +178,29 @@ class _Refusals:
             if committee is None and self.find_agreed_error(_LOCAL_CODES):
                 # The other half is for the signatures.
                 self.deadline_ms = min(self.deadline_ms, (now_ms + self._full_deadline_ms) // 2)
-        elif error := self.find_agreed_error(local_codes if code in local_codes else (code,)):
-            may_have_other_holder = (
-                self._exchange.needs_optional_data
-                and isinstance(error, RefusedError)
-                and error.code in _LOCAL_CODES
-                and self._codes.count_sources(*self._messages) < len(self._group.api_urls)
-            )
-            if not may_have_other_holder:
-                raise error
-            self.deadline_ms = min(self.deadline_ms, now_ms + _HOLDER_WAIT_MS)
+            return
+        error = self.find_agreed_error(local_codes if code in local_codes else (code,))
+        if error and not self._may_have_other_holder(error):
+            raise error
+
+    def build_timeout_error(self, last_error: object) -> Exception:
+        """Returns the result of the exchange at its deadline."""
+        error, cause = self.find_agreed_error(_LOCAL_CODES), "no valid answer before the timeout"
+        if error and not self._may_have_other_holder(error):
+            return error
+        if error:
+            count = self._codes.count_sources(*self._messages)
+            cause = f"{count} members do not keep this history, and the others have not answered"
+        return UnavailableError(f"{cause}; last error: {last_error}")
+
+    def _may_have_other_holder(self, error: Exception) -> bool:
+        """Returns whether `error` is of history, of which one other member's proof suffices."""
+        return (
+            self._exchange.needs_optional_data
+            and isinstance(error, RefusedError)
+            and error.code in _LOCAL_CODES
+            and self._codes.count_sources(*self._messages) < len(self._group.api_urls)
+        )
 
     def find_agreed_error(self, codes: Sequence[str]) -> RefusedError | UnsignedRefusalError | None:
         """Returns the first of `codes` that more operators have given than can be faulty."""
@@ -383,6 +394,4 @@ class FailoverDriver:
                 calls.update_policy(Attempts.finish_call, operator, "accepted")
                 self._succeeded_at_ms = get_monotonic_ms()
                 return value
-        raise refusals.find_agreed_error(_LOCAL_CODES) or UnavailableError(
-            f"no valid answer before the timeout; last error: {last_error}"
-        )
+        raise refusals.build_timeout_error(last_error)

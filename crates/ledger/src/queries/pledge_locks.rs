@@ -1,0 +1,110 @@
+//! The pledges that each account has locked, after any recent block.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use vidalia_types::{AccountId, Block, DealId, DealRecord, Height, LockedPledges, PledgeLock};
+
+use crate::LedgerReader;
+
+/// Time for which an ended lock is kept. It exceeds the age of the oldest state with proofs.
+const RETENTION_MS: u64 = 100_000;
+
+/// The account, the deal and the first height of a lock.
+type LockKey = (AccountId, DealId, Height);
+
+pub(crate) struct LockLog {
+    /// The lowest height of which all locks are known.
+    first_height: Height,
+    last_height: Height,
+    /// Each lock, with the height of the block that ended it.
+    locks: BTreeMap<LockKey, (LockedPledges, Option<Height>)>,
+    /// The ended locks in order, each with the timestamp and the height of its end.
+    ends: VecDeque<(u64, Height, LockKey)>,
+}
+
+fn list_pledges(record: Option<&DealRecord>) -> BTreeMap<AccountId, LockedPledges> {
+    let Some(record) = record else {
+        return BTreeMap::new();
+    };
+    let lock = PledgeLock {
+        deal: record.id,
+        deadline_ms: record.deadline_ms,
+    };
+    let entries = (record.get_locks().iter()).filter(|entry| !entry.pledged_receipts.is_empty());
+    BTreeMap::from_iter(entries.map(|entry| {
+        let receipts = entry.pledged_receipts.clone();
+        (entry.account, LockedPledges { lock, receipts })
+    }))
+}
+
+impl LockLog {
+    /// `records` are the locked deals after the block at `height`.
+    pub(crate) fn new(height: Height, records: &[DealRecord]) -> Self {
+        let pledges = records.iter().flat_map(|record| list_pledges(Some(record)));
+        Self {
+            first_height: height,
+            last_height: height,
+            locks: BTreeMap::from_iter(
+                pledges.map(|(account, pledges)| {
+                    ((account, pledges.lock.deal, height), (pledges, None))
+                }),
+            ),
+            ends: VecDeque::new(),
+        }
+    }
+
+    /// `changes` has the previous and the new record of each deal that `block` has changed.
+    pub(crate) fn record_block<'a>(
+        &mut self,
+        block: &Block,
+        changes: impl Iterator<Item = [Option<&'a DealRecord>; 2]>,
+    ) {
+        let height = block.height;
+        for [previous, mut current] in changes.map(|records| records.map(list_pledges)) {
+            for (account, pledges) in previous {
+                if current.get(&account) == Some(&pledges) {
+                    current.remove(&account);
+                    continue;
+                }
+                let deal = pledges.lock.deal;
+                let range = (account, deal, Height(0))..(account, deal, height);
+                let (key, (_, end)) =
+                    (self.locks.range_mut(range).next_back()).expect("each lock has an entry");
+                *end = Some(height);
+                self.ends.push_back((block.timestamp_ms, height, *key));
+            }
+            for (account, pledges) in current {
+                (self.locks).insert((account, pledges.lock.deal, height), (pledges, None));
+            }
+        }
+        self.last_height = height;
+        let is_old = |end: &mut (u64, _, _)| end.0.abs_diff(block.timestamp_ms) > RETENTION_MS;
+        while let Some((_, end_height, key)) = self.ends.pop_front_if(is_old) {
+            self.locks.remove(&key);
+            self.first_height = end_height;
+        }
+    }
+}
+
+impl LedgerReader {
+    /// Returns the pledges that `account` had locked after the block at `height`, by ascending deal
+    /// id. It is `None` unless this ledger has executed that block, and recently enough.
+    pub fn list_pledge_locks(
+        &self,
+        account: AccountId,
+        height: Height,
+    ) -> Option<Vec<LockedPledges>> {
+        let log = self.shared.pledge_locks.read();
+        (log.first_height..=log.last_height)
+            .contains(&height)
+            .then_some(())?;
+        let range =
+            (account, DealId([0; 32]), Height(0))..=(account, DealId([u8::MAX; 32]), height);
+        let locks = (log.locks.range(range)).filter(|((.., start), (_, end))| {
+            *start <= height && end.is_none_or(|end| height < end)
+        });
+        Some(Vec::from_iter(
+            locks.map(|(_, (pledges, _))| pledges.clone()),
+        ))
+    }
+}
