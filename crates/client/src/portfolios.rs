@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, ops::RangeInclusive, pin::pin};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use vidalia_types::{
     ACCOUNTS_PER_COUNTS_LEAF, AccountId, AccountProof, CountsProof, Period, ReceiptId,
-    api::{MAX_PROOF_RECEIPTS, ReceiptsRequest},
+    api::{ErrorCode, ErrorResponse, MAX_PROOF_RECEIPTS, ReceiptsRequest},
     encode,
     limits::FORMAT_VERSION,
     queries::{IdCursor, IdPage},
@@ -64,6 +64,11 @@ impl Client {
         ids: &[ReceiptId],
         pledgee: AccountId,
     ) -> Result<BatchProof, CollateralError> {
+        if ids.is_empty() {
+            let message = "expected at least one receipt";
+            let error = ErrorResponse::new(ErrorCode::MalformedRequest, message);
+            return Err(ReadError::Refused(error).into());
+        }
         let proof = self.fetch_batch_proof(ids, ProofTarget::Current).await?;
         let locks = self.fetch_pledge_locks(pledgee, &proof.state).await?;
         for holding in proof.iterate_holdings() {
