@@ -65,7 +65,7 @@ def test_run_demo_from_unpacked_package(tmp_path: Path) -> None:
         )
     assert not re.search(r"invoke|systemctl.*start", (control / "postinst").read_text())
     find_overrides = (
-        'do shift; %rules = %{$nrconf{override_rc}}; for $unit (@ARGV) {'
+        "do shift; %rules = %{$nrconf{override_rc}}; for $unit (@ARGV) {"
         'print "$unit=$rules{$_} " for grep { $unit =~ $_ } keys %rules }'
     )
     units = ["vidalia.service", "vidalia-gateway.service", "nginx.service"]

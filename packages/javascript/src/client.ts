@@ -18,6 +18,7 @@ import {
   RejectedError,
   UnavailableError,
   UnknownOutcomeError,
+  VerifyError,
   checkEqual,
   ignoreFailedRead,
 } from "./errors.js";
@@ -68,6 +69,7 @@ import {
   type PledgeLocks,
   checkBlockReceipt,
   checkCollateral,
+  listReceipts,
 } from "./portfolio.js";
 import { PriorVersionReader, VersionQuery } from "./prior-versions.js";
 import { type Registry, parseRegistry } from "./registry.js";
@@ -609,6 +611,8 @@ export class Client {
   }
 
   async #checkCollateral(proofs: readonly PagedProof[], pledgee: number): Promise<void> {
+    if (proofs.every((proof) => listReceipts(proof).length === 0))
+      throw new VerifyError("incomplete", "expected at least one receipt");
     // A proved failure needs no members.
     for (const proof of proofs) checkCollateral(proof, pledgee);
     const locksByHeight = new Map<bigint, PledgeLocks>();
@@ -766,10 +770,13 @@ export class Client {
       if (requests.length === 0) return [];
       // The sizer only estimates the length of requests that are not signed yet.
       const page = sizer.selectPage(requests);
-      const [answers, rest] = await Promise.all([
+      const tasks = [
         submitRecordedPage(page),
         submitRequests(requests.slice(page.length)),
-      ]);
+      ] as const;
+      // No request may be recorded or sent after the call has failed.
+      await Promise.allSettled(tasks);
+      const [answers, rest] = await Promise.all(tasks);
       return [...page.map((request, index) => [request, answers[index]] as Answer), ...rest];
     };
     const answers = await mapPages(sizer.generatePages(count, prepareEntry), submitRequests);

@@ -45,6 +45,9 @@ const MAX_STEP_COUNT = 255;
 const MAX_INTERVAL_MS = 7n * 86_400_000n + 60_000n;
 const MAX_LEG_SIGNATURES = 4;
 const MAX_REFERENCE_BYTES = 128;
+/** The fields of an act follow its index, its order and the index of its action. */
+const ACT_FIELDS_OFFSET = 1 + 32 + 1;
+const MAX_ACT_BYTES = ACT_FIELDS_OFFSET + 4 + 32 + 1 + 32;
 
 const DEAL = defineStruct({
   valid_from_ms: U64,
@@ -92,6 +95,25 @@ export function encodeExtension(extension: Extension): Operation {
   return { governance: bytesToHex(encodeChecked(EXTENSION, extension, "extension")) };
 }
 
+/** Returns each act with the fields that `bytes` would have as its payload. */
+function listActCandidates(bytes: Uint8Array): Extension[] {
+  const padded = new Uint8Array(MAX_ACT_BYTES);
+  padded.set(bytes.subarray(0, MAX_ACT_BYTES));
+  const getHex = (offset: number) => bytesToHex(padded.subarray(offset, offset + 32));
+  const fields = new DataView(padded.buffer, ACT_FIELDS_OFFSET);
+  const [id, account] = [fields.getBigUint64(0, true), fields.getUint32(0, true)];
+  const [second, key] = [fields.getUint32(8, true), getHex(ACT_FIELDS_OFFSET + 4)];
+  const recovery_key = fields.getUint8(36) ? getHex(ACT_FIELDS_OFFSET + 37) : null;
+  return [
+    { hold: id },
+    { lift: { id, version: second } },
+    { transfer: { receipt: id, to: second } },
+    { void: id },
+    { rekey: { account, key, recovery_key } },
+    { cancel_rekey: account },
+  ].map((action) => ({ act: { order: getHex(1), action } }));
+}
+
 /** Returns the content of the payload of an operation 9, if a leg may have it. */
 export function decodeLegExtension(payload: string): Extension | undefined {
   const bytes = hexToBytes(payload);
@@ -101,6 +123,7 @@ export function decodeLegExtension(payload: string): Extension | undefined {
   const candidates: Extension[] = [
     { reference: new TextDecoder("utf-8", { ignoreBOM: true }).decode(text) },
     ...(bytes.length === 7 ? [{ transfer_part: getPart() }, { pledge_part: getPart() }] : []),
+    ...listActCandidates(bytes),
   ];
   return candidates.find((candidate) => bytesToHex(EXTENSION.encodeValue(candidate)) === payload);
 }
@@ -138,6 +161,10 @@ function checkDealForm({ valid_from_ms, deadline_ms, locking_accounts, legs }: D
     account > (locking_accounts[index - 1] ?? -1) && legs.some((leg) => leg.account === account);
   if (!locking_accounts.every(isValidLock))
     throwMalformed("deal.locking_accounts", "ascending accounts that have a leg");
+  const isAct = (operation: Operation) =>
+    "governance" in operation && "act" in (decodeLegExtension(operation.governance) ?? {});
+  // An act of the registrar shares its deal only with other acts.
+  if (legs.length === 1 && locking_accounts.length === 0 && operations.every(isAct)) return;
   const allowedNames = ["transfer", "pledge", "release", "enforce", "cancel", "reference"];
   if (locking_accounts.length === 0)
     allowedNames.push("split", "issue", "open_account", "transfer_part", "pledge_part");

@@ -66,10 +66,19 @@ export async function concatResults<U>(stream: AsyncIterable<U[]>): Promise<U[]>
   return results.flat();
 }
 
-/** Returns the concatenated results of `streamPages`. A slow page delays no later one. */
-export function mapPages<T, U>(
+/**
+ * Returns the concatenated results of `streamPages`. A slow page delays no later one. It throws only
+ * once no page is running.
+ */
+export async function mapPages<T, U>(
   pages: Iterable<T> | AsyncIterable<T>,
   runPage: (page: T) => Promise<U[]>,
 ): Promise<U[]> {
-  return concatResults(streamPages(pages, runPage, { maxBufferedPages: Infinity }));
+  const tasks: Promise<U[]>[] = [];
+  const startPage = (page: T) => (tasks[tasks.length] = runPage(page));
+  try {
+    return await concatResults(streamPages(pages, startPage, { maxBufferedPages: Infinity }));
+  } finally {
+    await Promise.allSettled(tasks);
+  }
 }

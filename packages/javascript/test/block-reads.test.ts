@@ -43,6 +43,7 @@ test("check collateral by a new nonce with any clock, and without a committee", 
     );
     nonces.add((await client.checkBlockCollateral([2, 2n], 7))[0]?.nonce);
     await assert.rejects(client.checkBlockCollateral([2], 8), { code: "wrong_pledgee" });
+    await assert.rejects(client.checkBlockCollateral([], 7), { code: "incomplete" });
     await assert.rejects(client.checkBlockReceipt({ receipt: 2, holder: 7 }), {
       code: "wrong_holder",
     });

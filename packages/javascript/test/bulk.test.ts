@@ -213,3 +213,19 @@ test("reach full pages despite a constant latency", () => {
     sizer.recordUpload(countBytes(sizer.selectPage(requests)), 2_500);
   assert.equal(sizer.selectPage(requests).length, 400);
 });
+
+test("record and send nothing after a bulk call has failed", async (context) => {
+  let [recordCount, openCount] = [0, 0];
+  const recordRequest = async () => {
+    if (++recordCount === 10) throw new RangeError("the database is locked");
+    openCount++;
+    await setImmediate();
+    openCount--;
+  };
+  const client = await createBatchClient(context, () => Promise.resolve(true), { recordRequest });
+  await assert.rejects(
+    client.submitRequests(Array<typeof REQUEST>(1_000).fill(REQUEST)),
+    RangeError,
+  );
+  assert.equal(openCount, 0);
+});

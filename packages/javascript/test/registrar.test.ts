@@ -3,8 +3,10 @@ import { test } from "node:test";
 
 import {
   type Act,
+  type Operation,
   type SystemKey,
   Verifier,
+  checkDealFile,
   encodeExtension,
   findSystemRecord,
   formatJson,
@@ -26,6 +28,22 @@ const VECTORS = readVectorFile("registrar.json") as {
 test("encodes each act of the registrar", () => {
   for (const { act, operation } of VECTORS.acts) {
     assert.deepEqual(encodeExtension({ act }), operation);
+  }
+});
+
+test("accepts the file of each act, unless it has another operation", () => {
+  const registry_id = "01".repeat(32);
+  for (const { act } of VECTORS.acts) {
+    const checkOperations = (...operations: Operation[]) => {
+      const legs = [{ account: 6, operations }];
+      const deal = { valid_from_ms: 0n, deadline_ms: 1n, nonce: 0, locking_accounts: [], legs };
+      checkDealFile({ format_version: 1, registry_id, deal, signatures: [] }, registry_id);
+    };
+    checkOperations(encodeExtension({ act }));
+    const cancellation = { cancel: { receipt: { id: 1n, version: 0 } } };
+    assert.throws(() => checkOperations(encodeExtension({ act }), cancellation), {
+      code: "malformed",
+    });
   }
 });
 

@@ -104,6 +104,8 @@ def test_check_collateral_by_new_nonce_with_any_clock(
     assert first.nonce != second.nonce
     with pytest.raises(VerifyError, match="expected pledgee 8"):
         client.check_block_collateral([2], 8)
+    with pytest.raises(VerifyError, match="at least one receipt"):
+        client.check_block_collateral([], 7)
     with pytest.raises(VerifyError, match="expected holder 7"):
         client.check_block_receipt(2, holder=7)
     with pytest.raises(VerifyError, match="receipt 9 does not exist"):

@@ -29,7 +29,7 @@ from vidalia.codec import (
 )
 from vidalia.committee import COMMITTEE_PATH, verify_committee_proof
 from vidalia.document_reader import DocumentReader, PageRecorder
-from vidalia.errors import RefusedError, UnavailableError, check_equal
+from vidalia.errors import RefusedError, UnavailableError, VerifyError, check_equal
 from vidalia.expectation import OMITTED, PERIOD_MS, Expectation, Omitted, get_period, get_unix_ms
 from vidalia.failover.driver import Exchange, PendingError
 from vidalia.feed import (
@@ -59,7 +59,7 @@ from vidalia.operator_pool import OperatorPool
 from vidalia.page_sizer import MAX_PAGE_REQUESTS, MIN_PAGE_BYTES, PageSizer
 from vidalia.pages import map_pages, split_into_chunks
 from vidalia.pledge_locks import fetch_pledge_locks
-from vidalia.portfolio import PledgeLocks, check_block_receipt, check_collateral
+from vidalia.portfolio import PledgeLocks, check_block_receipt, check_collateral, list_receipts
 from vidalia.prior_versions import PriorVersionReader, VersionQuery
 from vidalia.registry import parse_registry
 from vidalia.signing import (
@@ -200,6 +200,8 @@ class Client:
         return fetch_pledge_locks(self._pool, pledgee, state)
 
     def _check_collateral(self, proofs: Sequence[BatchProof | BlockProof], pledgee: int) -> None:
+        if not any(map(list_receipts, proofs)):
+            raise VerifyError("incomplete", "expected at least one receipt")
         for proof in proofs:  # A proved failure needs no members.
             check_collateral(proof, pledgee)
         fetch_locks = cache(partial(self.fetch_pledge_locks, pledgee))

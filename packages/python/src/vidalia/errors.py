@@ -36,6 +36,14 @@ VerifyErrorCode = Literal[
 class VidaliaError(Exception):
     """The base class of this package's errors."""
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """Lets `pickle` skip the constructor, whose parameters are not `args`."""
+        return _restore_error, (type(self), self.args), vars(self)
+
+
+def _restore_error(error_class: type[VidaliaError], args: tuple[object, ...]) -> VidaliaError:
+    return error_class.__new__(error_class, *args)
+
 
 class VerifyError(VidaliaError):
     """Input that is malformed, is not authentic or does not establish the expected claim."""
