@@ -312,7 +312,8 @@ impl SystemTable {
 
     /// Iterates over the committed and the current record of each deal with an uncommitted change.
     pub(crate) fn iterate_changed_deals(&self) -> impl Iterator<Item = [Option<&DealRecord>; 2]> {
-        let ids = self.journal.iter().filter_map(|(key, _)| match key {
+        let keys = self.journal.keys().chain(&self.changed_keys);
+        let ids = keys.filter_map(|key| match key {
             SystemKey::Deal(id) => Some(*id),
             _ => None,
         });
