@@ -170,7 +170,8 @@ fn sign_outage_with_a_pruning_operator_that_was_rebuilt_after_it() -> Result<(),
 
 #[test]
 fn prove_against_the_latest_checkpoint_throughout_the_outage() -> Result<(), Violation> {
-    let mut cluster = Cluster::open(&build_idle_scenario(0, 4))?;
+    let scenario = build_idle_scenario(0, 4);
+    let mut cluster = Cluster::open(&scenario)?;
     start_outage(&mut cluster)?;
     cluster.run_for(90_000)?;
     let frontend = cluster.get_frontend(OBSERVER).unwrap();
