@@ -165,8 +165,16 @@ pub fn read_escrow_files(
     directory: &dyn FileSystem,
     key: &EscrowKey,
 ) -> StorageResult<Vec<(String, EscrowedSecrets)>> {
+    decrypt_files(directory, directory.list_files()?, key)
+}
+
+fn decrypt_files(
+    directory: &dyn FileSystem,
+    names: Vec<String>,
+    key: &EscrowKey,
+) -> StorageResult<Vec<(String, EscrowedSecrets)>> {
     let mut files = Vec::new();
-    for name in directory.list_files()? {
+    for name in names {
         if name.ends_with(SUFFIX)
             && let Some(ciphertext) = read_ciphertext(directory, &name)?
             && ciphertext.recipient == key.public_key
@@ -187,7 +195,9 @@ pub fn restore_from_escrow(
     key: &EscrowKey,
 ) -> Result<usize, CeremonyError> {
     let own = ignore_corruption(IdentityFile::find_file(secrets))?.flatten();
-    let mut files = read_escrow_files(escrow, key)?;
+    // Another operator's file in a shared directory may be unreadable.
+    let names = escrow.list_files_with_prefix(&format!("operator-{operator}-"))?;
+    let mut files = decrypt_files(escrow, names, key)?;
     files.retain(|(_, file)| {
         file.get_identity().id == operator
             && (own.as_ref()).is_none_or(|own| own.identity == *file.get_identity())

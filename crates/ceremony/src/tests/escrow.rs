@@ -1,7 +1,7 @@
 //! Encrypted copies of the secrets, and the recovery from them.
 
 use vidalia_governance::{Change, GovernanceOperation};
-use vidalia_storage::{FileSystem, MemoryFileSystem};
+use vidalia_storage::{FileSystem, MemoryFileSystem, write_atomic_file};
 use vidalia_types::OperatorId;
 
 use super::cluster::{Cluster, build_escrow_key, read_key_file};
@@ -134,6 +134,15 @@ fn store_no_plaintext_and_refuse_another_key() {
     let result = restore_from_escrow(&directory, &cluster.escrow, OperatorId(0), &key);
     assert!(matches!(result, Err(CeremonyError::MissingEscrow(..))));
     assert!(directory.list_files().unwrap().is_empty());
+}
+
+#[test]
+fn restore_beside_an_unreadable_file_of_another_operator() {
+    let mut cluster = Cluster::create_escrowed(6);
+    write_atomic_file(&cluster.escrow, "operator-10-a.escrow", u32::MAX, &0_u8).unwrap();
+    restore_operator(&mut cluster, 1, MemoryFileSystem::new());
+    cluster.run_steps(3);
+    assert!(cluster.can_sign(&[0, 1, 2]));
 }
 
 #[test]
