@@ -48,7 +48,7 @@ Every second the client also asks for operators that it does not know, and conne
 | `snapshot` | Copy the matching chunks of all local snapshot files, fetch the others, sync, rename. |
 | `terms` | Fetch the deferred segments, if any. |
 
-If at least four segments are pending, the client defers those that are full and have no local file. The operator loads the snapshot, catches up, and votes and signs while they arrive, because execution reads no old terms. Until all are stored it has the restriction `terms_incomplete`. The members of each later committee become sources too. A start loads no snapshot that lacks a terms segment, so the rebuild resumes after a kill.
+If at least four segments are pending, the client defers those that are full and have no local file. The operator loads the snapshot, and catches up while they arrive, because execution reads no old terms. Until all are stored it has the restriction `terms_incomplete`. The members of each later committee become sources too. A start loads no snapshot that lacks a terms segment, so the rebuild resumes after a kill.
 
 A kill loses at most the open terms segments and the unsynced snapshot chunks.
 

@@ -107,6 +107,8 @@ The first run with an intact and an old disk took 8.4 s and 38.2 s, and had one 
 
 ## Voting before the terms
 
+This was [a mistake](../bugs/sync/successive-wipes-lose-old-terms.md), and is undone. The deferral stays.
+
 The table above rejects a vote before the terms are complete. With ten harvests they are 400 GB, or hours in which the registry tolerates one
 fault less, although no execution reads an old term. The client now defers every full segment that has no local file, and the restriction
 `terms_incomplete` leaves only voting and signing.

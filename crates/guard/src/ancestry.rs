@@ -102,6 +102,11 @@ impl ChainGuard {
         self.ancestry.is_current
     }
 
+    /// Returns the consensus epoch that the operator has reached according to its secrets directory.
+    pub fn get_remembered_id(&self) -> RestartId {
+        RestartId::from_epoch(self.ancestry.entered_epoch).max(self.durable.get_chain_id())
+    }
+
     /// Returns `None` until a quorum has reported. Further reports can only lower the bound.
     pub fn find_restart_bound(&self) -> Option<RestartBound> {
         let ancestry = &self.ancestry;
@@ -117,10 +122,8 @@ impl ChainGuard {
             ids.sort_unstable();
             *ids.get(ancestry.get_quorum() - 1)?
         };
-        let own_id =
-            (RestartId::from_epoch(ancestry.entered_epoch)).max(self.durable.get_chain_id());
         Some(RestartBound {
-            min_id: reported_id.max(own_id),
+            min_id: reported_id.max(self.get_remembered_id()),
             committee_epoch: ancestry.committee_epoch,
         })
     }

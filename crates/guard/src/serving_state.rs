@@ -67,7 +67,7 @@ pub enum Restriction {
     Loading,
     #[error("the operator is replaying its log")]
     Replaying,
-    #[error("the operator votes and signs, but still fetches old terms from its peers")]
+    #[error("the operator abstains until it has fetched the old terms from its peers")]
     TermsIncomplete,
     #[error(
         "the operator waits for a restart document to take effect; if it has endorsed one, run `vidalia restart apply`"
@@ -149,6 +149,7 @@ impl Restriction {
             | Self::Syncing
             | Self::Loading
             | Self::Replaying
+            | Self::TermsIncomplete
             | Self::CatchingUp => true,
             // Consensus votes only for descendants of that block, which a power loss can uncommit.
             Self::BehindSignedBlock => {
@@ -156,8 +157,6 @@ impl Restriction {
             }
             // A halted registry resumes only if operators without a current block vote.
             Self::BehindPeers | Self::Recovering => !matches!(capability, Vote | Sign),
-            // Execution reads no old terms. The failed health check keeps other disks from being replaced.
-            Self::TermsIncomplete => !matches!(capability, Vote | Sign),
             Self::NoRecentBlock => !matches!(
                 capability,
                 Vote | Sign | ReadGovernance | ReadLatestCheckpoint

@@ -7,7 +7,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, ops::Range, sync::Arc};
 
 use parking_lot::Mutex;
-use vidalia_storage::{FileSystem, LogReader, StorageError, StorageResult, ignore_corruption};
+use vidalia_storage::{FileSystem, LogReader, StorageError, StorageResult, ignore_unreadable};
 use vidalia_types::{BlockDigest, Height};
 
 use crate::{
@@ -102,7 +102,7 @@ fn find_lowest_height(log: &LogReader) -> Height {
 /// Returns whether `run` was built from the blocks that `log` has, or `None` while the record of its
 /// last height is corrupt or unavailable. It may wait for the archive.
 fn compare_run(run: &Run, log: &LogReader) -> StorageResult<Option<bool>> {
-    let execution = ignore_corruption(log.read_execution(run.name.get_last_height()))?;
+    let execution = ignore_unreadable(log.read_execution(run.name.get_last_height()))?;
     Ok(execution.map(|execution| {
         execution.is_some_and(|execution| execution.digest.state_root == run.descriptor.state_root)
     }))
@@ -209,9 +209,10 @@ impl HistoryIndex {
                     .last()
                     .is_none_or(|last| last.name.end <= name.first)
             });
-            match name.map(|name| Run::open(&*directory, name).map(Arc::new)) {
+            let open_run = |name| Run::open(&*directory, name).map(Arc::new);
+            match name.map(|name| open_run(name).map_err(StorageError::into_recoverable)) {
                 Some(Ok(run)) if state.check_run(&run, &log)? => state.runs.push(run),
-                Some(Err(error @ StorageError::Io { .. })) => return Err(error),
+                Some(Err(error @ StorageError::Unavailable { .. })) => return Err(error),
                 _ => other_names.push(file_name),
             }
         }

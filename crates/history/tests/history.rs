@@ -455,6 +455,18 @@ fn rebuild_run_that_is_missing_or_unreadable() {
 }
 
 #[test]
+fn rebuild_run_that_cannot_be_opened() {
+    let mut harness = Harness::new(7);
+    harness.append_and_index(&harness.open_index(SETTINGS), 100);
+    let names = harness.directory.list_files().unwrap();
+    harness.directory.set_inaccessible_file(Some(&names[0]));
+    let index = harness.open_index(SETTINGS);
+    harness.directory.set_inaccessible_file(None);
+    catch_up(&index);
+    assert_eq!(harness.check_index(&index), Height(1));
+}
+
+#[test]
 fn rebuild_index_of_another_log() {
     let mut other = Harness::new(8);
     other.append_and_index(&other.open_index(SETTINGS), 100);

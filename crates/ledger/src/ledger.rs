@@ -71,6 +71,7 @@ impl Ledger {
         let ledger = Self {
             summary,
             shared: Arc::new(SharedState {
+                has_corruption: false.into(),
                 context: context.clone(),
                 signer_keys: RwLock::new(SignerKeys::new(
                     (summary.height, summary.timestamp_ms),

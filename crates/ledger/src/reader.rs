@@ -1,6 +1,6 @@
 //! Proofs, acknowledgments and unproved reads, concurrent with execution.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering};
 
 use vidalia_governance::Governance;
 use vidalia_merkle::{Page, Record, append_path};
@@ -197,6 +197,15 @@ impl LedgerReader {
     /// Returns a reader of the stored terms, which does not keep the ledger in memory.
     pub fn get_terms_reader(&self) -> TermsReader {
         self.shared.terms.clone()
+    }
+
+    /// Records that this state, and no later one, must be rebuilt.
+    pub fn report_corruption(&self) {
+        self.shared.has_corruption.store(true, Ordering::Relaxed);
+    }
+
+    pub fn has_corruption(&self) -> bool {
+        self.shared.has_corruption.load(Ordering::Relaxed)
     }
 
     pub fn has_receipt(&self, id: ReceiptId) -> bool {

@@ -1,6 +1,6 @@
 //! What a ledger shares with its readers and snapshot writers.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicBool};
 
 use parking_lot::{Mutex, Once, RwLock};
 use vidalia_storage::{FileSystem, TermsReader};
@@ -33,6 +33,8 @@ pub(crate) struct SharedState {
     pub(crate) block_proofs: RecentStates,
     pub(crate) terms: TermsReader,
     pub(crate) retired: RetiredFiles,
+    /// Set once a read has found corruption that only a new state removes.
+    pub(crate) has_corruption: AtomicBool,
     /// Runs the build of the holdings index.
     pub(crate) holdings_once: Once,
 }

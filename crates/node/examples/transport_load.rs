@@ -108,7 +108,7 @@ fn run_operator(
         is_former: false,
         is_history_source: false,
         address: format!("127.0.0.1:{}", base_port + id),
-        alternative_address: None,
+        alternative_addresses: Vec::new(),
         identity_key: SigningKey::from_seed(&[id as u8; 32]).get_public_key(),
     };
     transport.set_peers(

@@ -193,7 +193,7 @@ fn build_peer_table(peers: PeerDirectory) -> PeerTable {
             identity.id,
             Peer {
                 address,
-                alternative_address: peers.find_alternative_address(identity),
+                alternative_addresses: peers.list_alternative_addresses(identity),
                 identity_key,
                 is_former,
                 is_history_source: peers.history_source == Some(identity.id),

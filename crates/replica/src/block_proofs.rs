@@ -108,7 +108,10 @@ impl Frontend {
     }
 
     fn prove_pin(&self, read: &BlockRead, pin: &Pin) -> Result<Vec<ProofPage>, ReadError> {
-        self.report_corruption(read.ledger.prove_pinned_receipts(&pin.receipts))
+        Self::report_corruption(
+            &read.ledger,
+            read.ledger.prove_pinned_receipts(&pin.receipts),
+        )
     }
 
     /// Returns the proof of `read`, or `ReadError::NoSignedBlock` before it is ready. It blocks only

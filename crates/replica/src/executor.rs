@@ -7,7 +7,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use vidalia_consensus::LaneOutcome;
 use vidalia_ledger::{Ledger, LedgerReader, LedgerResult};
-use vidalia_storage::{LogReader, ignore_corruption};
+use vidalia_storage::{LogReader, StorageResult, ignore_corruption, ignore_unreadable};
 use vidalia_types::{
     Block, BlockHash, ExecutionRecord, Height, Job, OperatorId, ParsedBatch, Period, Queue,
     QuorumCertificate, RegistryId, SealedPeriods,
@@ -232,7 +232,7 @@ fn execute_block(ledger: &mut Ledger, block: &CompleteBlock) -> LedgerResult<Eve
     )?)))
 }
 
-/// Executes blocks from `log` without checking signatures. A missing or corrupt block ends the
+/// Executes blocks from `log` without checking signatures. A missing or unreadable block ends the
 /// replay, and catch-up fetches the rest. Consensus continues from the hash of the last block and
 /// would report a wrong one as a fork, so that hash must match the block's stored certificate.
 fn replay_blocks(
@@ -240,10 +240,13 @@ fn replay_blocks(
     log: &LogReader,
     registry_id: &RegistryId,
 ) -> LedgerResult<Execution> {
+    let read_block = |height| {
+        ignore_unreadable(read_complete_block(log, registry_id, height)).map(Option::flatten)
+    };
     let mut events = Vec::new();
     for _ in 0..MAX_REPLAYED_BLOCKS_PER_JOB {
         let height = ledger.get_summary().height.get_next();
-        let Some((block, certificate)) = read_complete_block(log, registry_id, height)? else {
+        let Some((block, certificate)) = read_block(height)? else {
             events.push(Event::ReplayEnded);
             break;
         };
@@ -254,7 +257,7 @@ fn replay_blocks(
             break;
         }
         if certificate.is_none_or(|certificate| certificate.data.parent_hash != block.hash)
-            && read_complete_block(log, registry_id, height.get_next())?.is_none()
+            && read_block(height.get_next())?.is_none()
         {
             if certificate.is_some() {
                 events.push(Event::MismatchedLastBlock(height));
@@ -282,7 +285,7 @@ pub(crate) fn read_complete_block(
     log: &LogReader,
     registry_id: &RegistryId,
     height: Height,
-) -> LedgerResult<Option<(CompleteBlock, Option<QuorumCertificate>)>> {
+) -> StorageResult<Option<(CompleteBlock, Option<QuorumCertificate>)>> {
     let block = ignore_corruption(log.read_block(height))?.flatten();
     let batches = ignore_corruption(log.read_batches(height))?.flatten();
     Ok(block

@@ -134,7 +134,6 @@ struct Published {
 #[derive(Clone)]
 pub struct Frontend {
     published: Arc<RwLock<Published>>,
-    has_corruption: Arc<AtomicBool>,
     is_lagging: Arc<AtomicBool>,
     is_saturated: Arc<AtomicBool>,
     clock_origin: Arc<RwLock<ClockOrigin>>,
@@ -148,7 +147,6 @@ impl Frontend {
     pub fn new(registry_id: RegistryId, log: LogReader, secret_seed: [u8; 32]) -> Self {
         Self {
             published: Arc::default(),
-            has_corruption: Arc::default(),
             is_lagging: Arc::default(),
             is_saturated: Arc::default(),
             clock_origin: Arc::default(),
@@ -294,10 +292,14 @@ impl Frontend {
             Some(period) => self.get_checkpoint(period).map_err(LedgerError::from)?,
             None => self.get_latest_checkpoint(),
         };
-        self.report_corruption(prove(&ledger, &checkpoint.ok_or(ReadError::NotSigned)?))
+        let result = prove(&ledger, &checkpoint.ok_or(ReadError::NotSigned)?);
+        Self::report_corruption(&ledger, result)
     }
 
-    pub(crate) fn report_corruption<T>(&self, result: LedgerResult<T>) -> Result<T, ReadError> {
+    pub(crate) fn report_corruption<T>(
+        ledger: &LedgerReader,
+        result: LedgerResult<T>,
+    ) -> Result<T, ReadError> {
         if let Some(error) = result.as_ref().err().filter(|error| error.is_corruption()) {
             tracing::error!(%error, "local state is corrupt");
             // The ledger reports damaged files, which are repaired without a rebuild.
@@ -305,7 +307,9 @@ impl Frontend {
                 error,
                 LedgerError::CorruptTerms { .. } | LedgerError::CorruptRetired { .. }
             );
-            self.has_corruption.fetch_or(!is_repairable, Relaxed);
+            if !is_repairable {
+                ledger.report_corruption();
+            }
         }
         Ok(result?)
     }
@@ -491,11 +495,6 @@ impl Frontend {
         self.publish_lag(false);
         self.publish_saturation(false);
         self.block_reads.signed_height.store(0, Relaxed);
-    }
-
-    /// Returns whether a read has found corruption since the last call.
-    pub(crate) fn take_corruption(&self) -> bool {
-        self.has_corruption.swap(false, Relaxed)
     }
 }
 

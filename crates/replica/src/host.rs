@@ -21,6 +21,7 @@ use crate::{
     finished_handover::FinishedHandover,
     known_committee::{CommitteeFile, KnownEpoch},
     log_writer::LogWriter,
+    lost_addresses::LostAddresses,
     peer_server::PeerServer,
     recorded_conflict::RecordedConflict,
     signed_block::SignedBlockFile,
@@ -39,6 +40,7 @@ pub(crate) struct Host {
     pub ceremony: Ceremony,
     pub committee_file: CommitteeFile,
     pub handover_file: ValueFile<FinishedHandover>,
+    pub address_file: ValueFile<LostAddresses>,
     pub conflict_file: ValueFile<RecordedConflict>,
     pub signed_block_file: SignedBlockFile,
     pub start_monotonic_ms: u64,
@@ -72,6 +74,7 @@ impl Host {
             &self.signed_block_file.retry,
             &self.committee_file.retry,
             &self.handover_file.retry,
+            &self.address_file.retry,
         ];
         let error = retries.into_iter().find_map(|retry| retry.get_error());
         status.key_files.repair_error = status.key_files.repair_error.or(error.cloned());
@@ -176,6 +179,7 @@ impl Host {
             configured: self.settings.extra_peers.clone(),
             former: known.map_or(Vec::new(), |known| known.former_peers.clone()),
             history_source: None,
+            lost_addresses: self.address_file.get_value().0.clone(),
         };
         let (founders, group_key) = (
             Committee {
@@ -208,8 +212,12 @@ impl Host {
         if let Some(group_key) = group_key {
             (self.server.sync).set_group_key(self.local.scheme.clone(), &group_key);
         }
+        self.address_file.remove_known_addresses(governance);
         let known = self.committee_file.get_content();
-        self.set_peers((self.peers).merge_governance(governance, known));
+        self.set_peers(PeerDirectory {
+            lost_addresses: self.address_file.get_value().0.clone(),
+            ..self.peers.merge_governance(governance, known)
+        });
     }
 
     pub fn set_history_source(&mut self, history_source: Option<OperatorId>) {

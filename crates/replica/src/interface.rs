@@ -76,6 +76,7 @@ pub(crate) enum CompletionKind {
     CommitteeWritten(StorageResult<()>),
     UnreplayedBlockRead(Option<Height>),
     ConflictWritten(StorageResult<()>),
+    AddressesWritten(StorageResult<()>),
     HandoverWritten(StorageResult<()>),
     SyncClient(vidalia_sync::Completion),
     Running(RunningCompletion),

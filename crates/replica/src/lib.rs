@@ -20,6 +20,7 @@ mod host;
 mod interface;
 mod known_committee;
 mod log_writer;
+mod lost_addresses;
 mod message;
 mod old_statements;
 mod peer_directory;

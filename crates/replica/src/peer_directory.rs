@@ -1,6 +1,6 @@
 //! The operators with which this one communicates.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use vidalia_governance::Governance;
 use vidalia_types::{OperatorId, OperatorIdentity, limits::MAX_OPERATORS};
@@ -21,21 +21,22 @@ pub struct PeerDirectory {
     pub history_source: Option<OperatorId>,
     /// The identities of the configuration, whose addresses may be older or newer than the others.
     pub configured: Vec<OperatorIdentity>,
+    /// The addresses whose approval a restart may have undone.
+    pub lost_addresses: Vec<(OperatorId, String)>,
 }
 
 impl PeerDirectory {
-    /// Returns the configured address of `peer`, if it differs from `peer.peer_address`.
-    pub fn find_alternative_address(&self, peer: &OperatorIdentity) -> Option<String> {
-        let is_alternative = |other: &&OperatorIdentity| {
-            other.identity_key == peer.identity_key && other.peer_address != peer.peer_address
-        };
-        Some(
-            self.configured
-                .iter()
-                .find(is_alternative)?
-                .peer_address
-                .clone(),
-        )
+    /// Returns the configured and the lost addresses of `peer` that differ from `peer.peer_address`.
+    pub fn list_alternative_addresses(&self, peer: &OperatorIdentity) -> Vec<String> {
+        let configured = (self.configured.iter())
+            .filter(|other| other.identity_key == peer.identity_key)
+            .map(|other| &other.peer_address);
+        let lost = (self.lost_addresses.iter())
+            .filter(|(operator, _)| *operator == peer.id)
+            .map(|(_, address)| address);
+        let mut addresses = BTreeSet::from_iter(configured.chain(lost));
+        addresses.remove(&peer.peer_address);
+        addresses.into_iter().cloned().collect()
     }
 
     pub(crate) fn is_former(&self, operator: OperatorId) -> bool {
@@ -67,6 +68,7 @@ impl PeerDirectory {
             former,
             history_source: self.history_source,
             configured: self.configured.clone(),
+            lost_addresses: self.lost_addresses.clone(),
         }
     }
 

@@ -16,6 +16,9 @@ impl StoredValue for RecordedConflict {
     const FILE_NAME: &'static str = "conflicting-chain";
     const FORMAT_VERSION: u32 = 1;
     const QUEUE: Queue = Queue::Log;
+    const CORRUPTION_REMEDY: Option<&'static str> = Some(
+        "this operator may hold blocks that conflict with a quorum's; keep data_directory and bulk_directory, and move them aside",
+    );
 }
 
 #[cfg(test)]

@@ -309,6 +309,9 @@ impl Replica {
             (CompletionKind::HandoverWritten(result), _) => {
                 (self.host.handover_file).finish_write(now.monotonic_ms, result)
             }
+            (CompletionKind::AddressesWritten(result), _) => {
+                (self.host.address_file).finish_write(now.monotonic_ms, result)
+            }
             (CompletionKind::UnreplayedBlockRead(height), state) => {
                 self.replay_retry.is_reading = false;
                 if let (Some(height), State::Running(running)) = (height, state) {
@@ -475,6 +478,7 @@ fn open_host(
         ceremony,
         committee_file,
         handover_file: ValueFile::open_file(secrets.clone(), registry_id)?,
+        address_file: ValueFile::open_file(secrets.clone(), registry_id)?,
         guard: ChainGuard::new(signed_block_file.get_block(), endorsed),
         signed_block_file,
         start_monotonic_ms: now.monotonic_ms,
@@ -567,6 +571,7 @@ impl Core for Replica {
             State::Running(running) => running.may_respond(&self.host.guard, peer),
             _ => true,
         };
+        self.host.server.sync.remembered_id = self.host.guard.get_remembered_id();
         for job in self.host.server.start_jobs(now.monotonic_ms, may_respond) {
             self.host.run_job(job, CompletionKind::Served);
         }
@@ -578,6 +583,9 @@ impl Core for Replica {
         }
         if let Some(job) = self.host.handover_file.try_start_write(now.monotonic_ms) {
             self.host.run_job(job, CompletionKind::HandoverWritten);
+        }
+        if let Some(job) = self.host.address_file.try_start_write(now.monotonic_ms) {
+            self.host.run_job(job, CompletionKind::AddressesWritten);
         }
         if let Some(job) = self.host.conflict_file.try_start_write(now.monotonic_ms) {
             self.host.run_job(job, CompletionKind::ConflictWritten);

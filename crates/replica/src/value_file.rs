@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_storage::{
-    FileSystem, StorageResult, ignore_corruption, read_atomic_file, write_atomic_file,
+    FileSystem, StorageError, StorageResult, ignore_corruption, read_atomic_file, write_atomic_file,
 };
 use vidalia_types::{Job, Queue, RegistryId};
 
@@ -17,6 +17,8 @@ pub(crate) trait StoredValue:
     const FILE_NAME: &'static str;
     const FORMAT_VERSION: u32;
     const QUEUE: Queue;
+    /// What an administrator must do about a corrupt file. Without one, it counts as absent.
+    const CORRUPTION_REMEDY: Option<&'static str> = None;
 }
 
 pub(crate) struct ValueFile<T> {
@@ -30,14 +32,21 @@ pub(crate) struct ValueFile<T> {
 }
 
 impl<T: StoredValue> ValueFile<T> {
-    /// Reads the file in `directory`. One that is corrupt or of another registry counts as absent.
+    /// Reads the file in `directory`. One of another registry counts as absent.
     pub fn open_file(
         directory: Arc<dyn FileSystem>,
         registry_id: RegistryId,
     ) -> StorageResult<Self> {
         let content =
             read_atomic_file::<(RegistryId, T)>(&*directory, T::FILE_NAME, T::FORMAT_VERSION);
-        let content = (ignore_corruption(content)?.flatten()).filter(|(id, _)| *id == registry_id);
+        let content = match (content, T::CORRUPTION_REMEDY) {
+            (Err(StorageError::Corrupt { name, reason }), Some(remedy)) => {
+                let reason = format!("{reason}; {remedy}");
+                return Err(StorageError::Corrupt { name, reason });
+            }
+            (content, _) => ignore_corruption(content)?.flatten(),
+        };
+        let content = content.filter(|(id, _)| *id == registry_id);
         Ok(Self {
             directory,
             registry_id,
@@ -95,6 +104,11 @@ pub(crate) fn check_format<T: StoredValue>(value: T, expected: &[u8]) -> Storage
     assert_eq!(encode(&open_file(7)?.value), encode(&value));
     assert_eq!(encode(&open_file(8)?.value), encode(&T::default()));
     assert!(directory.flip_bit(T::FILE_NAME, 400));
-    assert_eq!(encode(&open_file(7)?.value), encode(&T::default()));
+    match T::CORRUPTION_REMEDY {
+        Some(remedy) => {
+            assert!(open_file(7).is_err_and(|error| error.to_string().ends_with(remedy)))
+        }
+        None => assert_eq!(encode(&open_file(7)?.value), encode(&T::default())),
+    }
     Ok(())
 }

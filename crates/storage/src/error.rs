@@ -89,9 +89,17 @@ impl StorageError {
     }
 }
 
-/// Maps a `Corrupt` or `Unavailable` error in `result` to `None`, for data that can be fetched,
-/// rebuilt or read later.
+/// Maps a `Corrupt` error in `result` to `None`, for data that the caller may replace or remove.
 pub fn ignore_corruption<T>(result: StorageResult<T>) -> StorageResult<Option<T>> {
+    match result {
+        Err(error) if error.is_corruption() => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Also maps an `Unavailable` error to `None`. The data may be intact, so the caller must neither
+/// replace nor remove it, but read it later or elsewhere.
+pub fn ignore_unreadable<T>(result: StorageResult<T>) -> StorageResult<Option<T>> {
     match result {
         Err(error) if error.is_recoverable() => Ok(None),
         result => result.map(Some),

@@ -210,3 +210,15 @@ pub fn parse_file_number(name: &str, prefix: &str, suffix: &str) -> Option<u64> 
         .parse()
         .ok()
 }
+
+/// Opens the file `name`, whose content peers can supply. Returns `None` if it is missing, or if it
+/// cannot be opened for another reason than a lack of resources.
+pub fn open_replaceable_file(
+    directory: &dyn FileSystem,
+    name: &str,
+) -> StorageResult<Option<Arc<dyn File>>> {
+    let file = (directory.open_file(name))
+        .inspect_err(|error| tracing::warn!(%error, "cannot open a file"))
+        .map_err(StorageError::into_recoverable);
+    Ok(ignore_corruption(file)?.flatten())
+}

@@ -156,6 +156,33 @@ fn keep_block_records_of_pruned_segments() {
 }
 
 #[test]
+fn keep_an_unavailable_segment_until_its_block_records_are_stored() {
+    let disks = Disks::default();
+    let (mut log, _) = disks.open_log().unwrap();
+    log.set_segment_blocks(10);
+    for height in 1..=30 {
+        let records = [
+            build_commit(height),
+            Record::Executed(build_execution(height)),
+        ];
+        log.append(&records, true).unwrap();
+    }
+    let (mut log, _) = disks.open_log().unwrap();
+    for failure_count in [1, 0] {
+        disks.data.fail_next_opens(failure_count);
+        log.prune_below(Height(25)).unwrap();
+    }
+    let reader = log.get_reader();
+    assert!(reader.get_first_height() > Height(10));
+    for height in (1..=30).map(Height) {
+        assert!(
+            reader.read_block_leaf(height).unwrap().is_some(),
+            "{height}"
+        );
+    }
+}
+
+#[test]
 fn bound_disk_usage_by_pruning() {
     let disks = Disks::default();
     let mut log = disks.write_rounds(20);

@@ -269,3 +269,19 @@ fn keep_rewound_terms_until_an_append_differs() {
         assert!(store.get_reader().read_terms(range).unwrap() == terms);
     }
 }
+
+#[test]
+fn report_and_replace_only_a_sealed_file_that_stays_inaccessible() {
+    let (directory, name) = (build_directory(SEGMENT_TERMS + 1), "terms-000000.sealed");
+    let reader = open_store(&directory).unwrap().get_reader();
+    let salvage_segment = || salvage_terms_segment(&directory, 0, std::iter::once(0..16));
+    directory.fail_next_opens(2);
+    let error = reader.read_terms(0..1).unwrap_err();
+    assert!(matches!(error, StorageError::Unavailable { .. }), "{error}");
+    assert_eq!(reader.take_corrupt_segment(), None);
+    assert!(salvage_segment().is_err());
+    directory.set_inaccessible_file(Some(name));
+    assert!(reader.read_terms(0..1).unwrap_err().is_corruption());
+    assert_eq!(reader.take_corrupt_segment(), Some(0));
+    assert_eq!(salvage_segment().unwrap().chunks[0].get_range(), 0..0);
+}

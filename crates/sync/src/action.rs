@@ -65,6 +65,8 @@ pub(crate) enum Event {
     GovernanceVerified(ChunkId, Vec<u8>),
     Terms(TermsEvent),
     AssemblerOpened(Arc<SnapshotAssembler>),
+    /// The assembler has copied the local chunks, except for these damaged ones.
+    ChunksReused(Vec<ChunkId>),
     ChunkStored(ChunkId),
     SnapshotStored,
     /// The file of retired receipts has those pages of `peer` that it lacked.

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use vidalia_consensus::verify_certificate;
 use vidalia_guard::{RestartBound, is_snapshot_confirmation};
 use vidalia_ledger::Manifest;
-use vidalia_storage::{LogReader, StorageResult, ignore_corruption};
+use vidalia_storage::{LogReader, StorageResult, ignore_unreadable};
 use vidalia_types::{
     BlockHash, BlockRecord, Height, OperatorId, QuorumCertificate, RegistryId, RestartId,
     StateRoot, encode,
@@ -34,7 +34,7 @@ struct StateClaim {
 /// Returns the certificate of the first final block above `height`, if the log has executed it.
 fn read_handover(log: &LogReader, height: Height) -> StorageResult<Option<QuorumCertificate>> {
     let read_block =
-        |height| ignore_corruption(log.read_block(Height(height))).map(Option::flatten);
+        |height| ignore_unreadable(log.read_block(Height(height))).map(Option::flatten);
     let mut heights = height.0.saturating_add(1)..log.get_executed_height().0 + 1;
     let Some((first, _)) = read_block(heights.start)? else {
         return Ok(None);
@@ -52,20 +52,32 @@ fn read_handover(log: &LogReader, height: Height) -> StorageResult<Option<Quorum
 
 /// Returns the response for `Item::StateClaim`. The log of a loaded snapshot starts above it, so
 /// the root is that of the next record.
-pub(crate) fn read_state_claim(log: &LogReader, height: Height) -> StorageResult<Option<Vec<u8>>> {
+///
+/// A log that ends before both that record and `remembered_id` has lost what the operator knew of
+/// the snapshot, so it makes no claim, like an empty one.
+pub(crate) fn read_state_claim(
+    log: &LogReader,
+    height: Height,
+    remembered_id: RestartId,
+) -> StorageResult<Option<Vec<u8>>> {
     let next = log.read_execution(Height(height.0.saturating_add(1)))?;
-    let last = log.read_block(log.get_executed_height())?;
+    // An operator without a state cannot execute the restart block that it has applied.
+    let last = log.read_block(log.get_last_height())?;
     let handover = read_handover(log, height)?;
-    Ok(last.map(|(last, _)| {
-        encode(&vec![StateClaim {
-            root: next.map(|next| next.digest.record.parent_state_root),
-            reached_id: match last.is_final {
-                true => RestartId::from_epoch(last.epoch.get_next()),
-                false => last.get_restart_id(),
-            },
-            handover,
-        }])
-    }))
+    let claim = last.map(|(last, _)| StateClaim {
+        root: next.map(|next| next.digest.record.parent_state_root),
+        reached_id: match last.is_final {
+            true => RestartId::from_epoch(last.epoch.get_next()),
+            false => last.get_restart_id(),
+        },
+        handover,
+    });
+    let executed_height = log.get_executed_height();
+    let claim = claim.filter(|claim| {
+        executed_height > height
+            || (executed_height > Height(0) && claim.reached_id >= remembered_id)
+    });
+    Ok(claim.map(|claim| encode(&vec![claim])))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -59,6 +59,7 @@ enum Step {
     Terms(Arc<Manifest>),
     /// A job is opening the assembler.
     Reuse,
+    /// The chunks to fetch. A job copies the local ones meanwhile.
     Snapshot(Arc<SnapshotAssembler>, BTreeSet<ChunkId>),
     /// The snapshot is complete, and waits for the ledger to end.
     Staged(Arc<SnapshotAssembler>),
@@ -380,11 +381,14 @@ impl SyncClient {
             (Event::AssemblerOpened(assembler), Step::Reuse, _) => {
                 let agreed = self.target.filter(|target| self.offers.is_agreed(target));
                 self.chunk_deniers = agreed.map(|_| [self.operator].into());
-                let missing = assembler.get_missing_chunks();
-                self.remaining_snapshot_bytes = estimate_bytes(&missing);
-                (missing.iter()).for_each(|id| self.worker.fetcher.add_item(Item::Chunk(*id)));
-                self.step = Step::Snapshot(assembler, missing.into_iter().collect());
+                self.remaining_snapshot_bytes = 0;
+                self.step = Step::Snapshot(assembler.clone(), BTreeSet::new());
+                self.fetch_chunks(assembler.list_remote_chunks());
+                self.worker.run_job("reuse_chunks", move || {
+                    assembler.reuse_chunks().map(Event::ChunksReused)
+                });
             }
+            (Event::ChunksReused(damaged), ..) => self.fetch_chunks(damaged),
             (Event::ChunkStored(id), Step::Snapshot(_, missing), _) => {
                 missing.remove(&id);
                 self.remaining_snapshot_bytes -= estimate_bytes(&[id]);
@@ -406,6 +410,15 @@ impl SyncClient {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Has no effect after the target was abandoned.
+    fn fetch_chunks(&mut self, ids: Vec<ChunkId>) {
+        if let Step::Snapshot(_, missing) = &mut self.step {
+            self.remaining_snapshot_bytes += estimate_bytes(&ids);
+            (ids.iter()).for_each(|id| self.worker.fetcher.add_item(Item::Chunk(*id)));
+            missing.extend(ids);
+        }
     }
 
     fn finish_sync(&mut self) {
@@ -551,14 +564,11 @@ impl SyncClient {
             }
             return;
         };
-        let needs_target = matches!(
-            self.step,
-            Step::Manifest
-                | Step::TermsRoots(_)
-                | Step::Committee(..)
-                | Step::Ancestry(..)
-                | Step::Snapshot(..)
-        );
+        let needs_target = match &self.step {
+            Step::Manifest | Step::TermsRoots(_) | Step::Committee(..) | Step::Ancestry(..) => true,
+            Step::Snapshot(_, missing) => !missing.is_empty(),
+            _ => false,
+        };
         let needs_committee = matches!(self.step, Step::Terms(_)) && self.has_new_peers;
         if needs_target && now_ms - self.last_event_ms >= STALL_TIMEOUT_MS {
             self.is_agreement_suspect =

@@ -1,7 +1,7 @@
 //! The position of the scrubber, and the reads of one step.
 
 use vidalia_ledger::TERMS_PER_CHUNK;
-use vidalia_storage::{LogReader, StorageResult, TermsReader, ignore_corruption};
+use vidalia_storage::{LogReader, StorageResult, TermsReader, ignore_unreadable};
 use vidalia_types::{Height, Period};
 
 /// A step reads one chunk of terms, and blocks up to either of these limits.
@@ -24,7 +24,7 @@ impl ScrubCursor {
         let terms_count = terms.get_count();
         let index = advance_index(&mut self.chunk_index, terms_count.div_ceil(TERMS_PER_CHUNK));
         let start = index * TERMS_PER_CHUNK;
-        ignore_corruption(terms.read_chunk(start..terms_count.min(start + TERMS_PER_CHUNK)))
+        ignore_unreadable(terms.read_chunk(start..terms_count.min(start + TERMS_PER_CHUNK)))
             .map(drop)
     }
 
@@ -47,7 +47,7 @@ impl ScrubCursor {
             Some(end) => end,
             None if log.is_height_archived(Height(self.block_index)) => Period(u64::MAX),
             None => {
-                let execution = ignore_corruption(log.read_execution(Height(self.block_index)))?;
+                let execution = ignore_unreadable(log.read_execution(Height(self.block_index)))?;
                 let record = execution.flatten().map(|execution| execution.digest.record);
                 Period::from_timestamp(record.map_or(0, |record| record.timestamp_ms))
             }
@@ -56,7 +56,7 @@ impl ScrubCursor {
         self.period_end = Some(periods.last().copied().unwrap_or(Period(u64::MAX)));
         (periods.into_iter())
             .filter(|period| !log.is_period_archived(*period))
-            .try_for_each(|period| ignore_corruption(log.read_checkpoint(period)).map(drop))
+            .try_for_each(|period| ignore_unreadable(log.read_checkpoint(period)).map(drop))
     }
 }
 

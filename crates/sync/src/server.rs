@@ -10,10 +10,10 @@ use vidalia_ledger::{
 };
 use vidalia_storage::{
     LogReader, SEGMENT_TERMS, SignatureSlot, StorageResult, TermsChunk, TermsReader,
-    ignore_corruption, salvage_terms_segment,
+    ignore_unreadable, salvage_terms_segment,
 };
 use vidalia_types::{
-    BlsPublicKey, Height, Job, OperatorId, OperatorIdentity, Queue, StateRoot, encode,
+    BlsPublicKey, Height, Job, OperatorId, OperatorIdentity, Queue, RestartId, StateRoot, encode,
 };
 
 use crate::{
@@ -49,6 +49,8 @@ pub struct SyncServer {
     log: Option<LogReader>,
     /// Whether `prune_history` is set, so that no handover can rely on `log`.
     pub is_pruning: bool,
+    /// The result of `ChainGuard::get_remembered_id`.
+    pub remembered_id: RestartId,
     verifier: Option<CheckpointVerifier>,
     peers: Arc<[OperatorIdentity]>,
     snapshots: Arc<Mutex<ServedSnapshots>>,
@@ -69,6 +71,7 @@ impl SyncServer {
             pages: PageSource::default(),
             log: None,
             is_pruning: false,
+            remembered_id: RestartId::default(),
             verifier: None,
             peers: Arc::default(),
             snapshots: Arc::default(),
@@ -273,7 +276,9 @@ impl SyncServer {
                 let state = SignedState::find_highest(&*self.context.bulk, log, Height(1)..end)?;
                 Ok(state.map(|state| encode(&vec![state])))
             }),
-            Item::StateClaim(height) => self.read_log(|log| read_state_claim(log, height)),
+            Item::StateClaim(height) => {
+                self.read_log(|log| read_state_claim(log, height, self.remembered_id))
+            }
             Item::RecordProof { height, last } => self.read_log(|log| {
                 *hashed_bytes += CHARGED_BYTES_PER_NODE * (last.0 | 1).ilog2() as usize;
                 read_record_proof(log, height, last)
@@ -330,7 +335,7 @@ impl SyncServer {
             return Ok(None);
         }
         if let Some(terms) = &self.terms
-            && let Some(chunk) = ignore_corruption(terms.read_chunk(range.clone()))?
+            && let Some(chunk) = ignore_unreadable(terms.read_chunk(range.clone()))?
         {
             return Ok(Some(chunk));
         }

@@ -102,9 +102,13 @@ impl TermsTransfer {
         if sizes[1] > sizes[0] {
             self.pending.extend(sizes[0] / SEGMENT_TERMS..segment_count);
         }
-        if let Deferral::Segments(segments) = &mut self.deferral {
-            self.pending
-                .extend(segments.split_off(&(sizes[1] / SEGMENT_TERMS)));
+        match &mut self.deferral {
+            Deferral::Segments(segments) => {
+                (self.pending).extend(segments.split_off(&(sizes[1] / SEGMENT_TERMS)))
+            }
+            // The result of that job was dropped with the previous manifest.
+            Deferral::Listing => self.deferral = Deferral::Unused,
+            Deferral::Unused => {}
         }
         self.pending.split_off(&segment_count);
         self.manifest = manifest;
@@ -315,4 +319,36 @@ fn salvage_segment(
         });
     }
     Ok(TermsEvent::Salvaged { segment, chunks })
+}
+
+#[cfg(test)]
+mod tests {
+    use vidalia_ledger::{LedgerContext, read_manifests, write_genesis_state};
+    use vidalia_storage::MemoryFileSystem;
+    use vidalia_types::Queue;
+
+    use super::*;
+
+    #[test]
+    fn open_segments_after_the_manifest_has_changed_during_the_listing() -> LedgerResult<()> {
+        let files = Arc::new(MemoryFileSystem::new());
+        let context = LedgerContext {
+            genesis: Arc::new(vidalia_governance::testing::derive_genesis(4)),
+            data: files.clone(),
+            bulk: files.clone(),
+        };
+        write_genesis_state(&context)?;
+        let mut manifest = read_manifests(&context)?.remove(0);
+        manifest.summary.terms.size = MIN_DEFERRED_SEGMENTS as u64 * SEGMENT_TERMS;
+        let manifest = Arc::new(manifest);
+        let create_worker = || Worker::new(Queue::Transfer, OperatorId(0), [0; 32]);
+        let mut transfer = TermsTransfer::new(files, manifest.clone());
+        transfer.defer_segments(&mut create_worker());
+        transfer.set_manifest(manifest);
+        let mut worker = create_worker();
+        transfer.defer_segments(&mut worker);
+        transfer.open_segments(&mut worker);
+        assert!(worker.has_running_jobs());
+        Ok(())
+    }
 }

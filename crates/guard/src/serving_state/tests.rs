@@ -74,16 +74,15 @@ fn name_latest_checkpoint_in_a_halt_below_the_signed_block() {
 }
 
 #[test]
-fn only_vote_sign_and_read_the_log_without_old_terms() {
+fn only_read_the_log_without_old_terms() {
     let end_ms = PERIOD.get_end_ms();
-    let evaluate_state = |restrictions: &[_]| {
-        build_conditions(restrictions, end_ms).evaluate_state(Some(PERIOD), end_ms)
-    };
-    let state = evaluate_state(&[Restriction::TermsIncomplete]);
-    for capability in [Vote, Sign, RecordBlock, ReadHistory] {
-        assert_eq!(state.check_capability(capability), Ok(()));
-    }
+    let state = build_conditions(&[Restriction::TermsIncomplete], end_ms)
+        .evaluate_state(Some(PERIOD), end_ms);
+    assert_eq!(state.check_capability(ReadHistory), Ok(()));
     for capability in [
+        Vote,
+        Sign,
+        RecordBlock,
         Maintain,
         ReportReady,
         AdmitClients,
@@ -92,17 +91,6 @@ fn only_vote_sign_and_read_the_log_without_old_terms() {
         PassHealthCheck,
     ] {
         assert!(!state.has_capability(capability), "{capability:?}");
-    }
-    for other in [
-        Restriction::CatchingUp,
-        Restriction::WitnessMissing,
-        Restriction::RestartPending,
-    ] {
-        let state = evaluate_state(&[Restriction::TermsIncomplete, other]);
-        assert_eq!(
-            [Vote, Sign].map(|capability| state.check_capability(capability)),
-            [Err(other); 2]
-        );
     }
 }
 

@@ -22,42 +22,64 @@ struct Progress {
 pub struct SnapshotAssembler {
     context: LedgerContext,
     manifest: Manifest,
-    name: String,
+    number: u64,
+    /// The files that existed at `open`, until `reuse_chunks` has read them.
+    local_files: Mutex<Option<ChunkSource>>,
     progress: Mutex<Progress>,
 }
 
 impl SnapshotAssembler {
-    /// Verifies `manifest` and starts its snapshot with every matching chunk of the local files,
-    /// which include earlier assemblies. The caller has verified the checkpoint's signature.
+    /// Verifies `manifest` and starts its snapshot, without chunks. The caller has verified the
+    /// checkpoint's signature.
     pub fn open(context: &LedgerContext, manifest: Manifest) -> LedgerResult<Self> {
         manifest.verify(&context.genesis.compute_registry_id())?;
         let data = &*context.data;
-        // Any later file is from a failed call, and has only copies of local chunks.
+        // Any later file is from an assembly that has not finished `reuse_chunks`.
         let oldest_number = list_numbers(data, PARTIAL_SUFFIX)?.pop();
         remove_files(data, PARTIAL_SUFFIX, |other| Some(other) != oldest_number)?;
         let source = ChunkSource::open(context)?;
         let number = oldest_number.map_or(0, |oldest| oldest.saturating_add(1));
-        let name = format_name(number, PARTIAL_SUFFIX);
-        let chunks = manifest.list_chunks();
-        let assembler = Self {
+        let file = data.create_file(&format_name(number, PARTIAL_SUFFIX))?;
+        Ok(Self {
             progress: Mutex::new(Progress {
-                file: SnapshotFile::create(data.create_file(&name)?, &manifest)?,
-                missing: chunks.iter().copied().collect(),
+                file: SnapshotFile::create(file, &manifest)?,
+                missing: manifest.list_chunks().into_iter().collect(),
             }),
+            local_files: Mutex::new(Some(source)),
             context: context.clone(),
             manifest,
-            name,
+            number,
+        })
+    }
+
+    /// Returns the missing chunks that `reuse_chunks` will not look for. It reads no chunk, so they
+    /// can be fetched before the peers replace their snapshot.
+    pub fn list_remote_chunks(&self) -> Vec<ChunkId> {
+        let (mut ids, source) = (self.get_missing_chunks(), self.local_files.lock());
+        ids.retain(|id| !source.as_ref().is_some_and(|source| source.has_chunk(id)));
+        ids
+    }
+
+    /// Adds every matching chunk of the local files, which include earlier assemblies, and returns
+    /// those whose local copies are damaged. `add_chunk` may run meanwhile.
+    pub fn reuse_chunks(&self) -> LedgerResult<Vec<ChunkId>> {
+        let Some(source) = self.local_files.lock().take() else {
+            return Ok(Vec::new());
         };
+        let mut ids = self.get_missing_chunks();
+        ids.retain(|id| source.has_chunk(id));
         // Only the receipts can be large enough to need several threads.
-        let (receipts, others): (Vec<_>, Vec<_>) = chunks
-            .iter()
-            .partition(|id| id.section == Section::Receipts);
-        (others.into_iter()).try_for_each(|id| assembler.reuse_chunk(&source, id))?;
-        try_map_tasks(receipts, |_, id| assembler.reuse_chunk(&source, id))?;
-        assembler.progress.lock().file.sync()?;
+        let (receipts, others): (Vec<_>, Vec<_>) =
+            ids.iter().partition(|id| id.section == Section::Receipts);
+        (others.into_iter()).try_for_each(|id| self.reuse_chunk(&source, id))?;
+        try_map_tasks(receipts, |_, id| self.reuse_chunk(&source, id))?;
+        let (data, mut progress) = (&*self.context.data, self.progress.lock());
+        progress.file.sync()?;
+        ids.retain(|id| progress.missing.contains(id));
+        drop(progress);
         data.sync_directory()?;
-        remove_files(data, PARTIAL_SUFFIX, |other| other != number)?;
-        Ok(assembler)
+        remove_files(data, PARTIAL_SUFFIX, |other| other != self.number)?;
+        Ok(ids)
     }
 
     fn reuse_chunk(&self, source: &ChunkSource, id: &ChunkId) -> LedgerResult<()> {
@@ -87,7 +109,8 @@ impl SnapshotAssembler {
         })?)
     }
 
-    /// Durably makes this the only snapshot. The caller has stored and synced its terms.
+    /// Durably replaces all older snapshots. A newer one may be the only copy of its state, and loads
+    /// again once its terms are repaired. The caller has stored and synced the terms of this one.
     pub fn finish(&self) -> LedgerResult<()> {
         let mut progress = self.progress.lock();
         let missing_count = progress.missing.len();
@@ -97,9 +120,9 @@ impl SnapshotAssembler {
         )?;
         progress.file.sync()?;
         let (data, height) = (&*self.context.data, self.manifest.summary.height);
-        publish_snapshot(data, &self.name, height)?;
+        publish_snapshot(data, &format_name(self.number, PARTIAL_SUFFIX), height)?;
         Ok(remove_files(data, SNAPSHOT_SUFFIX, |other| {
-            other != height.0
+            other < height.0
         })?)
     }
 }

@@ -44,7 +44,8 @@ pub(super) fn remove_files(
     }
 }
 
-/// Durably makes the synced file `name` the complete snapshot of `height`.
+/// Durably makes the synced file `name` the complete snapshot of `height`. A newer discarded one
+/// stays, because its intact chunks may be the only copies.
 pub(super) fn publish_snapshot(
     data: &dyn FileSystem,
     name: &str,
@@ -52,7 +53,7 @@ pub(super) fn publish_snapshot(
 ) -> StorageResult<()> {
     data.rename_file(name, &format_name(height.0, SNAPSHOT_SUFFIX))?;
     data.sync_directory()?;
-    remove_files(data, DISCARDED_SUFFIX, |_| true)
+    remove_files(data, DISCARDED_SUFFIX, |other| other <= height.0)
 }
 
 pub(super) fn discard_snapshot(data: &dyn FileSystem, height: u64) -> StorageResult<()> {

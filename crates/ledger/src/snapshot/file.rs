@@ -244,6 +244,10 @@ impl SnapshotFile {
         ((other.section, other.index) == (id.section, id.index)).then_some((other, pieces))
     }
 
+    pub(super) fn has_chunk(&self, id: &ChunkId) -> bool {
+        self.chunks.contains_key(id)
+    }
+
     fn find_pieces(&self, id: &ChunkId) -> StorageResult<&Vec<Piece>> {
         self.chunks.get(id).ok_or_else(|| {
             let reason = format_args!("chunk {} of section {:?} is missing", id.index, id.section);

@@ -1,9 +1,9 @@
 //! Rebuilding a ledger from a snapshot and verifying it against the state root.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use vidalia_merkle::{Frontier, Levels, LogTree, RecordTree, join_tasks, try_pipeline_tasks};
-use vidalia_storage::{LogReader, StorageError, TermsReader, TermsStore};
+use vidalia_storage::{File, LogReader, TermsReader, TermsStore, open_replaceable_file};
 use vidalia_types::{
     BlockDigest, BlockRecord, Genesis, Parameters, SealedPeriods, limits::MAX_SITES,
 };
@@ -41,7 +41,12 @@ fn load_newest_snapshot(
     log: Option<&LogReader>,
 ) -> LedgerResult<Option<Ledger>> {
     for height in list_numbers(&*context.data, SNAPSHOT_SUFFIX)? {
-        match Loader::open(context, height)
+        // A file that cannot be opened may be intact, so it is not discarded.
+        let name = format_name(height, SNAPSHOT_SUFFIX);
+        let Some(file) = open_replaceable_file(&*context.data, &name)? else {
+            continue;
+        };
+        match Loader::open(context, height, file)
             .and_then(|loader| loader.load_newest_state(first_terms_segment, log))
         {
             Err(error) if error.is_corruption() => {
@@ -65,10 +70,7 @@ struct Loader<'a> {
 }
 
 impl<'a> Loader<'a> {
-    fn open(context: &'a LedgerContext, height: u64) -> LedgerResult<Self> {
-        let name = format_name(height, SNAPSHOT_SUFFIX);
-        let file = (context.data.open_file(&name)?)
-            .ok_or_else(|| StorageError::from_corruption(&name, "the file is missing"))?;
+    fn open(context: &'a LedgerContext, height: u64, file: Arc<dyn File>) -> LedgerResult<Self> {
         let manifest = read_manifest(&*file)?;
         manifest.verify(&context.genesis.compute_registry_id())?;
         // An extended file has earlier trailers, and the height in its name decides what is pruned.

@@ -2,7 +2,7 @@
 //! extends, or everything.
 
 use vidalia_merkle::CHUNK_LENGTH;
-use vidalia_storage::{StorageResult, ignore_corruption};
+use vidalia_storage::{StorageResult, ignore_corruption, open_replaceable_file};
 
 use super::{
     ChunkId, Manifest, SNAPSHOT_SUFFIX, Section,
@@ -152,9 +152,7 @@ fn plan_extension(
         return Ok(None);
     };
     let name = format_name(height, SNAPSHOT_SUFFIX);
-    let Some(file) = data
-        .open_file(&name)?
-        .filter(|file| !file.has_other_links())
+    let Some(file) = open_replaceable_file(data, &name)?.filter(|file| !file.has_other_links())
     else {
         return Ok(None);
     };

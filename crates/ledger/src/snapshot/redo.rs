@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 
 use vidalia_governance::Governance;
 use vidalia_merkle::try_pipeline_tasks;
-use vidalia_storage::{LogReader, StorageResult, ignore_corruption};
+use vidalia_storage::{LogReader, StorageResult, ignore_unreadable};
 use vidalia_types::{
     AccountId, Block, BlockDigest, ByteString, Checkpoint, CountsCommitment, ExecutionRecord,
     Height, INNER_EXPIRY_MS, Operation, OperatorId, Outcome, Period, ProtocolVersion, PublicKey,
@@ -68,7 +68,7 @@ impl<'a> Redo<'a> {
                 digest,
                 details: ResultDetails::Listed(_) | ResultDetails::Extended(..),
                 ..
-            }) = ignore_corruption(log.read_execution(Height(height)))?.flatten()
+            }) = ignore_unreadable(log.read_execution(Height(height)))?.flatten()
             else {
                 break;
             };
@@ -76,7 +76,7 @@ impl<'a> Redo<'a> {
             let timestamp_ms = digest.record.timestamp_ms;
             let period = Period::from_timestamp(timestamp_ms);
             let first_period = *first_period.get_or_insert(period);
-            if let Some(checkpoint) = ignore_corruption(log.read_checkpoint(period))?.flatten()
+            if let Some(checkpoint) = ignore_unreadable(log.read_checkpoint(period))?.flatten()
                 && checkpoint.root == digest.state_root
             {
                 newest = Some(Self {

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use vidalia_storage::{File, FileSystem, StorageResult, ignore_corruption};
+use vidalia_storage::{
+    File, FileSystem, StorageResult, ignore_corruption, ignore_unreadable, open_replaceable_file,
+};
 
 use super::{
     ChunkId, Manifest, SNAPSHOT_SUFFIX,
@@ -12,7 +14,7 @@ use super::{
 use crate::{LedgerContext, LedgerResult};
 
 /// Applies `read_file` to the snapshot files with each of `suffixes`, newest first. Skips files that
-/// are corrupt or have been pruned meanwhile.
+/// are corrupt, cannot be opened or have been pruned meanwhile.
 fn read_files<T>(
     context: &LedgerContext,
     suffixes: &[&str],
@@ -21,7 +23,8 @@ fn read_files<T>(
     let mut values = Vec::new();
     for suffix in suffixes {
         for number in list_numbers(&*context.data, suffix)? {
-            if let Some(file) = context.data.open_file(&format_name(number, suffix))? {
+            if let Some(file) = open_replaceable_file(&*context.data, &format_name(number, suffix))?
+            {
                 values.extend(ignore_corruption(read_file(file))?);
             }
         }
@@ -73,12 +76,17 @@ impl ChunkSource {
         })
     }
 
+    /// Returns whether a file lists chunk `id`, which may be damaged.
+    pub(super) fn has_chunk(&self, id: &ChunkId) -> bool {
+        self.files.iter().any(|file| file.has_chunk(id))
+    }
+
     /// Returns chunk `id` from any file in which it passes its checksum.
     pub fn read_chunk(&self, id: &ChunkId) -> LedgerResult<Option<Vec<u8>>> {
         let mut results = self
             .files
             .iter()
-            .map(|file| ignore_corruption(file.read_chunk(&*self.data, id)));
+            .map(|file| ignore_unreadable(file.read_chunk(&*self.data, id)));
         Ok(results.find_map(Result::transpose).transpose()?)
     }
 }

@@ -259,3 +259,26 @@ fn write_snapshot_in_bounded_steps_between_blocks() {
         Some((Height(1), checkpoint.root))
     );
 }
+
+#[test]
+fn skip_and_keep_a_snapshot_that_cannot_be_opened() {
+    let mut harness = Harness::new(8);
+    harness.execute_block(&[]);
+    harness.write_snapshot();
+    let get_height = |disk: &Disk| {
+        let ledger = Ledger::load(&disk.get_context()).unwrap().unwrap();
+        ledger.get_summary().height.0
+    };
+    let (disk, (name, _)) = (harness.disk.copy_files(), read_newest_file(&harness.disk));
+    disk.data.set_inaccessible_file(Some(&name));
+    assert_eq!((get_height(&disk), list_heights(&disk)), (0, vec![0]));
+    disk.data.set_inaccessible_file(None);
+    assert_eq!(get_height(&disk), 1);
+
+    harness.disk.data.set_inaccessible_file(Some(&name));
+    for _ in 0..2 {
+        harness.execute_block(&[]);
+        harness.write_snapshot();
+    }
+    assert_eq!(list_heights(&harness.disk).len(), 2);
+}

@@ -12,6 +12,12 @@ fn read_newest_manifest(disk: &Disk) -> Manifest {
     read_manifests(&disk.get_context()).unwrap().remove(0)
 }
 
+/// Returns an assembler for `target` that has all local chunks of `manifest`.
+fn start_assembly(target: &Disk, manifest: Manifest) -> LedgerResult<SnapshotAssembler> {
+    let assembler = SnapshotAssembler::open(&target.get_context(), manifest)?;
+    assembler.reuse_chunks().map(|_| assembler)
+}
+
 /// Copies `chunks` from `source` to `assembler`.
 fn transfer_chunks(source: &Disk, assembler: &SnapshotAssembler, chunks: &[ChunkId]) {
     let source = ChunkSource::open(&source.get_context()).unwrap();
@@ -47,7 +53,7 @@ fn assemble_in_any_order_and_resume_after_a_power_loss() {
             bulk: source.disk.copy_files().bulk,
             ..Disk::new(source.disk.genesis.clone())
         };
-        let assembler = SnapshotAssembler::open(&target.get_context(), manifest.clone()).unwrap();
+        let assembler = start_assembly(&target, manifest.clone()).unwrap();
         let mut chunks = assembler.get_missing_chunks();
         chunks.shuffle(&mut ChaCha8Rng::seed_from_u64(0));
         transfer_chunks(&source.disk, &assembler, &chunks[2..]);
@@ -57,10 +63,10 @@ fn assemble_in_any_order_and_resume_after_a_power_loss() {
         ));
         assert_eq!(target.load_state(), None);
 
-        let assembler = SnapshotAssembler::open(&target.get_context(), manifest.clone()).unwrap();
+        let assembler = start_assembly(&target, manifest.clone()).unwrap();
         transfer_chunks(&source.disk, &assembler, &chunks[1..2]);
         target.data.lose_power(1);
-        let assembler = SnapshotAssembler::open(&target.get_context(), manifest.clone()).unwrap();
+        let assembler = start_assembly(&target, manifest.clone()).unwrap();
         let missing = assembler.get_missing_chunks();
         assert!(missing.iter().all(|id| chunks[..2].contains(id)));
         transfer_chunks(&source.disk, &assembler, &missing);
@@ -80,8 +86,7 @@ fn reuse_the_unchanged_chunks_of_a_discarded_snapshot() {
     discard_snapshots(&target.get_context()).unwrap();
     source.submit_operations(0, vec![build_transfer(40_000, 0, 1)]);
     let checkpoint = source.write_snapshot();
-    let assembler =
-        SnapshotAssembler::open(&target.get_context(), read_newest_manifest(&source.disk)).unwrap();
+    let assembler = start_assembly(&target, read_newest_manifest(&source.disk)).unwrap();
     let missing = assembler.get_missing_chunks();
     let changed = missing
         .iter()
@@ -150,8 +155,7 @@ fn refuse_every_mutated_chunk_on_arrival_and_at_load() {
                     data: Default::default(),
                     ..operator.disk.copy_files()
                 };
-                let assembler =
-                    SnapshotAssembler::open(&target.get_context(), manifest.clone()).unwrap();
+                let assembler = start_assembly(&target, manifest.clone()).unwrap();
                 assembler.add_chunk(&id, &bytes).unwrap();
                 transfer_chunks(&operator.disk, &assembler, &assembler.get_missing_chunks());
                 assembler.finish().unwrap();
@@ -189,7 +193,7 @@ fn keep_at_most_two_partial_snapshots_across_failed_assemblies() {
     let source = Harness::new(40_000);
     let manifest = read_newest_manifest(&source.disk);
     let target = Disk::new(source.disk.genesis.clone());
-    let open_assembler = || SnapshotAssembler::open(&target.get_context(), manifest.clone());
+    let open_assembler = || start_assembly(&target, manifest.clone());
     let assembler = open_assembler().unwrap();
     transfer_chunks(&source.disk, &assembler, &assembler.get_missing_chunks());
     for success_count in [4, 5, 6, 4, 5, 6] {

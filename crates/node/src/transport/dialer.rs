@@ -80,9 +80,10 @@ impl Default for Dialer {
 }
 
 impl Dialer {
-    /// Returns the first connection to any of the one or two `names` of a peer.
+    /// Returns the first connection to any of two randomly selected `names` of a peer.
     pub async fn connect_any_name(&self, mut names: Vec<&String>) -> io::Result<TcpStream> {
         names.shuffle(&mut rand::rng());
+        names.truncate(2);
         let name_count = names.len();
         let attempts = (0..).zip(names).map(|(index, name): (u32, _)| {
             Box::pin(async move {

@@ -108,7 +108,9 @@ impl Handshaker {
     }
 
     async fn connect_socket(&self, peer: &Peer) -> Result<TcpStream, HandshakeError> {
-        let names = [&peer.address].into_iter().chain(&peer.alternative_address);
+        let names = [&peer.address]
+            .into_iter()
+            .chain(&peer.alternative_addresses);
         let socket = self.dialer.connect_any_name(names.collect()).await?;
         configure_socket(&socket, UNACKNOWLEDGED_TIMEOUT)?;
         Ok(socket)

@@ -96,7 +96,7 @@ mod tests {
     fn create_limit(operator_count: u16) -> HandshakeLimit {
         let build_peer = |id| Peer {
             address: String::new(),
-            alternative_address: None,
+            alternative_addresses: Vec::new(),
             identity_key: PublicKey([0; 32]),
             is_former: id == 0,
             is_history_source: false,

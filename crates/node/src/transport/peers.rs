@@ -10,8 +10,8 @@ use vidalia_types::{OperatorId, PublicKey};
 pub struct Peer {
     /// `host:port`.
     pub address: String,
-    /// Dialed like `address`, because it is unknown which of the two is newer.
-    pub alternative_address: Option<String>,
+    /// Dialed like `address`, because it is unknown which is the newest.
+    pub alternative_addresses: Vec<String>,
     pub identity_key: PublicKey,
     /// A former member may connect, but gets no broadcasts and is dialed rarely without a message to it.
     pub is_former: bool,

@@ -58,7 +58,7 @@ mod tests {
     fn keep_receive_buffer_of_lane_despite_former_members() {
         let build_peer = |is_former| Peer {
             address: String::new(),
-            alternative_address: None,
+            alternative_addresses: Vec::new(),
             identity_key: PublicKey([0; 32]),
             is_former,
             is_history_source: false,

@@ -72,7 +72,7 @@ impl Network {
         let seed = [id as u8; 32];
         let peer = Peer {
             address: listener.local_addr().unwrap().to_string(),
-            alternative_address: None,
+            alternative_addresses: Vec::new(),
             identity_key: SigningKey::from_seed(&seed).get_public_key(),
             is_former: false,
             is_history_source: false,
@@ -170,7 +170,7 @@ fn start_alone(peer_count: u8) -> (Network, tokio::net::TcpSocket) {
     for id in 1..=peer_count {
         let peer = Peer {
             address: socket.local_addr().unwrap().to_string(),
-            alternative_address: None,
+            alternative_addresses: Vec::new(),
             identity_key: SigningKey::from_seed(&[id; 32]).get_public_key(),
             is_former: false,
             is_history_source: false,

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use vidalia_checkpoint::{MAX_MESSAGE_ITEMS, REQUEST_RETENTION_MS, Subject, ThresholdSigner};
-use vidalia_storage::{LogReader, StorageResult, ignore_corruption};
+use vidalia_storage::{LogReader, StorageResult, ignore_unreadable};
 use vidalia_types::{
     Exclusions, Height, Job, Now, Parameters, Period, Queue,
     limits::{MAX_EXPIRY_MS, PERIOD_MS},
@@ -56,7 +56,7 @@ fn read_page(
         let block = if hole.is_empty() {
             None
         } else {
-            let block = ignore_corruption(find_last_block(log, exclusions, hole))?;
+            let block = ignore_unreadable(find_last_block(log, exclusions, hole))?;
             has_gap |= block.is_none();
             block.flatten()
         };
@@ -87,7 +87,7 @@ pub fn find_unsigned_height(log: &LogReader, end_ms: u64) -> StorageResult<Optio
     let Some(oldest) = oldest else {
         return Ok(None);
     };
-    let previous = ignore_corruption(find_last_block(log, &exclusions, Period(0)..oldest))?;
+    let previous = ignore_unreadable(find_last_block(log, &exclusions, Period(0)..oldest))?;
     Ok(Some(
         previous
             .flatten()

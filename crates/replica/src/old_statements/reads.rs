@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use vidalia_checkpoint::{Statement, StoredStatement, Subject};
 use vidalia_storage::{
-    FileSystem, LogReader, StorageError, StorageResult, ignore_corruption, read_block_signature,
+    FileSystem, LogReader, StorageError, StorageResult, ignore_unreadable, read_block_signature,
 };
 use vidalia_types::{Exclusions, Height, Period};
 
@@ -19,14 +19,14 @@ pub(crate) fn read_statement(
     let height = match subject {
         Subject::Height(height) => Some(height),
         Subject::Period(period) => {
-            if let Some(checkpoint) = ignore_corruption(log.read_checkpoint(period))?.flatten() {
+            if let Some(checkpoint) = ignore_unreadable(log.read_checkpoint(period))?.flatten() {
                 let root = checkpoint.root;
                 return Ok(Some(StoredStatement {
                     statement: Statement::Checkpoint { period, root },
                     signature: Some(checkpoint.signature),
                 }));
             }
-            ignore_corruption(find_last_block(log, exclusions, period..period.get_next()))?
+            ignore_unreadable(find_last_block(log, exclusions, period..period.get_next()))?
                 .flatten()
                 .map(|(height, _)| height)
         }
@@ -34,7 +34,7 @@ pub(crate) fn read_statement(
     let Some(height) = height else {
         return Ok(None);
     };
-    let Some(execution) = ignore_corruption(log.read_execution(height))?.flatten() else {
+    let Some(execution) = ignore_unreadable(log.read_execution(height))?.flatten() else {
         return Ok(None);
     };
     let (digest, root) = (execution.digest, execution.digest.state_root);

@@ -5,6 +5,8 @@ use vidalia_ledger::LedgerError;
 use vidalia_storage::StorageError;
 use vidalia_types::{BlockHash, Epoch, Height, OperatorId, Period, RegistryId, RestartId};
 
+const INCOMPLETE_DATA_REMEDY: &str = "run it beside the others until `status` shows that height and no rebuild. If none has the missing data, move data_directory and bulk_directory aside first";
+
 /// Every variant but `Storage` and `Ledger` leaves the operator unchanged.
 #[derive(Debug, thiserror::Error)]
 pub enum RestartError {
@@ -49,6 +51,17 @@ pub enum RestartError {
         "this operator's log ends at height {height}, which does not lead to the base block; run it beside the operator that holds that block until it has caught up, or apply the document that this holder has applied"
     )]
     MissingBase { height: Height },
+    #[error(
+        "this operator's log ends at height {height}, but no snapshot loads with all its terms; {INCOMPLETE_DATA_REMEDY}"
+    )]
+    MissingState { height: Height },
+    #[error(
+        "this operator's log ends at height {height}, but lacks the block at height {missing_height}, which follows its newest intact snapshot; {INCOMPLETE_DATA_REMEDY}"
+    )]
+    MissingBlock {
+        height: Height,
+        missing_height: Height,
+    },
     #[error("uncommitted_blocks must be certified, have their batches and end at base_hash")]
     InvalidBlocks,
     #[error("expected {field} in {minimum}..={maximum}, got {actual}")]

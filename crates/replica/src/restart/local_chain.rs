@@ -15,6 +15,7 @@ use super::{
     error::{RestartError, RestartResult},
     files::{BlockSummary, RestartFile, TimeReset},
 };
+use crate::executor::read_complete_block;
 
 pub(super) struct LocalChain {
     registry_id: RegistryId,
@@ -56,6 +57,25 @@ impl LocalChain {
             chain.committed = BlockSummary::new(&chain.registry_id, &block);
         }
         Ok(chain)
+    }
+
+    /// Checks that a started operator reaches `committed` without its peers. Otherwise it could
+    /// supply neither that block nor its state to them.
+    pub fn check_state(&self, context: &LedgerContext) -> RestartResult<()> {
+        let height = self.committed.height;
+        if height == Height(0) {
+            return Ok(());
+        }
+        let ledger = Ledger::load(context)?.ok_or(RestartError::MissingState { height })?;
+        for missing_height in (ledger.get_summary().height.0 + 1..=height.0).map(Height) {
+            read_complete_block(&self.log, &self.registry_id, missing_height)?.ok_or(
+                RestartError::MissingBlock {
+                    height,
+                    missing_height,
+                },
+            )?;
+        }
+        Ok(())
     }
 
     pub fn get_last_block(&self) -> BlockSummary {

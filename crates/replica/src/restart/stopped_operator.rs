@@ -9,7 +9,7 @@ use vidalia_guard::{ChainGuard, select_vote_state};
 use vidalia_ledger::LedgerContext;
 use vidalia_storage::{ArchiveStore, BlockLog, FileSystem, Record, Recovered};
 use vidalia_types::{
-    Committee, ComplaintCertificate, FileVersion, Period, QuorumCertificate, RegistryId,
+    Committee, ComplaintCertificate, FileVersion, Height, Period, QuorumCertificate, RegistryId,
     RestartDocument, RestartId, SafetyState, limits::MAX_EXPIRY_MS,
 };
 
@@ -23,6 +23,7 @@ use super::{
 use crate::{
     SignedBlock,
     known_committee::CommitteeFile,
+    lost_addresses::store_lost_addresses,
     signed_block::SignedBlockFile,
     witness::reconcile_witness,
     witness_record::{WitnessRecord, WitnessStore},
@@ -34,6 +35,7 @@ const MAX_NUMBER_STEP: u64 = 16;
 /// An operator whose directories no process uses.
 pub struct StoppedOperator {
     registry_id: RegistryId,
+    context: LedgerContext,
     scheme: Arc<dyn SignatureScheme>,
     secrets_directory: Arc<dyn FileSystem>,
     secrets: OperatorSecrets,
@@ -93,6 +95,7 @@ impl StoppedOperator {
             record: witnessed.restart_document.clone(),
             witnessed,
             secrets_directory: secrets,
+            context: context.clone(),
             registry_id,
             scheme,
             log,
@@ -119,8 +122,14 @@ impl StoppedOperator {
             .fold(self.get_reached_id(), RestartId::max)
     }
 
+    /// Returns the height in `signed-block.public`. An unconfirmed operator may have signed more.
+    pub fn get_signed_height(&self) -> Height {
+        self.signed_block_file.get_block().height
+    }
+
     /// Reports what the operator holds at Unix time `now_ms`.
     pub fn build_report(mut self, now_ms: u64) -> RestartResult<OperatorReport> {
+        self.chain.check_state(&self.context)?;
         self.chain.add_voted_blocks(&self.recovered);
         let (id, mut signed) = (self.get_latest_id(), self.signed_block_file.get_block());
         // A restore may have replaced a file that named any block until now.
@@ -177,6 +186,7 @@ impl StoppedOperator {
             self.check_base(file)?;
             self.check_signed_block(document)?;
             self.check_times(document, now_ms)?;
+            self.chain.check_state(&self.context)?;
             let hash = (!self.witnessed.is_confirmed).then(|| document.compute_hash());
             self.witness
                 .update_record(&|record| record.confirming_document = hash)?;
@@ -378,6 +388,11 @@ impl StoppedOperator {
         self.log.append(&records, true)?;
         if is_first_time {
             let signed = SignedBlock::from_document(document);
+            if document.lost_height > Height(0) {
+                let known = self.committee_file.get_content();
+                let peers = known.map_or(&[][..], |known| &known.peers);
+                store_lost_addresses(self.secrets_directory.clone(), self.registry_id, peers)?;
+            }
             if !document.is_base_final {
                 (self.committee_file).replace_block(signed.height, signed.hash)?;
             }

@@ -121,13 +121,13 @@ impl Cluster<'_> {
         })
     }
 
-    /// Runs until `operators` have executed the same height for 1 s, as they do in a halted registry.
+    /// Runs until `operators` have executed the same height for 1 s without a rebuild, as in a halted registry.
     pub fn run_until_halted(&mut self, operators: &OperatorSet) -> Result<(), Violation> {
         let (mut last_heights, mut since_ms) = (Vec::new(), 0);
         self.run_until(60_000, |cluster| {
             let find_height = |id: &OperatorId| {
                 let status = cluster.get_frontend(*id)?.get_status();
-                status.consensus.as_ref().map(|_| status.height)
+                (status.consensus.is_some() && status.sync.is_none()).then_some(status.height)
             };
             let heights = Vec::from_iter(operators.iter().map(find_height));
             if heights != last_heights

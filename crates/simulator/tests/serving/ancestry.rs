@@ -155,3 +155,29 @@ fn ignore_committee_proof_with_an_altered_epoch() -> Result<(), Violation> {
     }
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "known issue: an operator fetches no blocks until a quorum runs")]
+fn fetch_missed_blocks_while_no_quorum_runs() {
+    let (scenario, page_count) = (build_idle_scenario(0, 4), Cell::new(0));
+    let (mut cluster, returning) = (Cluster::open(&scenario).unwrap(), OperatorId(3));
+    cluster.stop_operator(returning);
+    cluster.run_for(20_000).unwrap();
+    stop_operators(&mut cluster, &list_operators(1..3));
+    cluster.set_filter(|envelope| {
+        if let Message::CatchUp(vidalia_sync::catch_up::Message::Blocks { .. }) = envelope.message {
+            page_count.update(|count| count + u32::from(envelope.to == OperatorId(3)));
+        }
+        Delivery::Deliver
+    });
+    cluster.start_operator(returning).unwrap();
+    cluster.run_for(20_000).unwrap();
+    let early_page_count = page_count.get();
+    cluster.start_operator(OperatorId(1)).unwrap();
+    (cluster.run_until_checkpoint(&[returning].into(), 20_000)).unwrap();
+    assert!(page_count.get() > 0);
+    assert!(
+        early_page_count > 0,
+        "known issue: an operator fetches no blocks until a quorum runs"
+    );
+}

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use vidalia_replica::{Message, Restriction};
-use vidalia_simulator::Delivery;
+use vidalia_simulator::{Delivery, Envelope};
 use vidalia_storage::{FileSystem, MemoryArchive, SEGMENT_TERMS, move_file};
 use vidalia_sync::{Item, Message as SyncMessage};
 
@@ -73,37 +73,61 @@ fn repair_a_corrupt_page_under_load_and_prune_after_a_wipe() -> Result<(), Viola
     cluster.run_until_checkpoint(&all, 5_000)
 }
 
-/// A quorum needs the wiped operator from its first vote on, also after a kill of all.
+/// Returns a cluster with enough terms that a rebuild fetches them after the snapshot.
+pub fn open_cluster_with_old_terms(scenario: &Scenario) -> Result<Cluster<'_>, Violation> {
+    Cluster::open_with(scenario, |genesis| {
+        let test_state = genesis.test_state.as_mut().unwrap();
+        (test_state.receipt_count, test_state.terms_bytes) = (4 * SEGMENT_TERMS + 10, 0);
+        genesis.parameters.receipt_capacity = 8 * SEGMENT_TERMS;
+    })
+}
+
+pub fn drop_old_terms(envelope: &Envelope) -> Delivery {
+    match envelope.message {
+        Message::Sync(SyncMessage::Request(Item::Terms { end, .. }))
+            if *end <= 4 * SEGMENT_TERMS =>
+        {
+            Delivery::Drop
+        }
+        _ => Delivery::Deliver,
+    }
+}
+
+/// Each quorum thus has the terms, so disks that are replaced in turn cannot lose them.
 #[test]
-fn vote_and_sign_after_a_wipe_while_old_terms_are_missing() -> Result<(), Violation> {
+fn abstain_after_a_wipe_while_old_terms_are_missing() -> Result<(), Violation> {
     for seed in 0..3 {
         let scenario = Scenario {
             load_ms: 60_000,
             ..Scenario::new(seed, Setup::new(4))
         };
-        let mut cluster = Cluster::open_with(&scenario, |genesis| {
-            let test_state = genesis.test_state.as_mut().unwrap();
-            (test_state.receipt_count, test_state.terms_bytes) = (4 * SEGMENT_TERMS + 10, 0);
-            genesis.parameters.receipt_capacity = 8 * SEGMENT_TERMS;
-        })?;
+        let mut cluster = open_cluster_with_old_terms(&scenario)?;
         let (wiped, quorum) = (OperatorId(2), list_operators(0..3));
         cluster.run_for(5_000 + 3_000 * seed)?;
         cluster.stop_operator(wiped);
         cluster.get_disks(wiped).wipe_data();
-        cluster.set_filter(|envelope| match envelope.message {
-            Message::Sync(SyncMessage::Request(Item::Terms { end, .. }))
-                if *end <= 4 * SEGMENT_TERMS =>
-            {
-                Delivery::Drop
-            }
-            _ => Delivery::Deliver,
+        cluster.set_filter(move |envelope| {
+            let is_binding = match envelope.message {
+                Message::Consensus(message) => {
+                    matches!(message.body, vidalia_consensus::Body::Vote { .. })
+                }
+                Message::Signing(vidalia_checkpoint::Message::Shares(_)) => true,
+                _ => false,
+            };
+            assert!(
+                !is_binding || envelope.from != wiped,
+                "{:?}",
+                envelope.message
+            );
+            drop_old_terms(envelope)
         });
         cluster.start_operator(wiped)?;
-        let lacks_only_terms = |cluster: &Cluster| {
+        let lacks_terms = |cluster: &Cluster| {
             let status = cluster.get_frontend(wiped).unwrap().get_status();
-            status.restrictions.get_restrictions() == [Restriction::TermsIncomplete]
+            (status.restrictions.get_restrictions()).contains(&Restriction::TermsIncomplete)
         };
-        cluster.run_until(15_000, |cluster| lacks_only_terms(cluster))?;
+        cluster.run_until(15_000, |cluster| lacks_terms(cluster))?;
+        cluster.run_for(5_000)?;
         cluster.stop_operator(OperatorId(3));
         let can_prove = |cluster: &Cluster| {
             let frontend = cluster.get_frontend(wiped).unwrap();
@@ -111,8 +135,7 @@ fn vote_and_sign_after_a_wipe_while_old_terms_are_missing() -> Result<(), Violat
         };
         for _ in 0..2 {
             cluster.run_for(10_000)?;
-            cluster.run_until_checkpoint(&list_operators(0..2), 20_000)?;
-            assert!(lacks_only_terms(&cluster) && !can_prove(&cluster));
+            assert!(lacks_terms(&cluster) && !can_prove(&cluster));
             stop_operators(&mut cluster, &quorum);
             start_operators(&mut cluster, &quorum)?;
         }
@@ -120,6 +143,23 @@ fn vote_and_sign_after_a_wipe_while_old_terms_are_missing() -> Result<(), Violat
         cluster.run_until(60_000, |cluster| can_prove(cluster))?;
         cluster.run_until_checkpoint(&quorum, 10_000)?;
     }
+    Ok(())
+}
+
+#[test]
+fn rebuild_once_although_a_read_of_the_replaced_state_finds_corruption() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let mut cluster = Cluster::open(&scenario)?;
+    cluster.run_for(5_000)?;
+    let frontend = cluster.get_frontend(OBSERVER).unwrap();
+    let result = frontend.read_proof::<()>(None, |_, _| {
+        report_corruption(&cluster, OBSERVER);
+        cluster.run_for(10_000).unwrap();
+        Err(vidalia_storage::StorageError::from_corruption("terms", "checksum mismatch").into())
+    });
+    assert!(result.is_err());
+    cluster.run_for(10_000)?;
+    assert_eq!(frontend.get_status().rebuild_count, 1);
     Ok(())
 }
 

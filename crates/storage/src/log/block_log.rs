@@ -17,7 +17,7 @@ use super::{
     segment::{FORMAT, FRAMES_OFFSET, Uncommitted, append_index, sync_segment, write_segment},
     span_file::{SpanFile, TaggedSpan},
 };
-use crate::{File, FileSystem, StorageError, StorageResult, ignore_corruption, replace_file};
+use crate::{File, FileSystem, StorageError, StorageResult, ignore_unreadable, replace_file};
 
 /// Bytes of records after which a segment is sealed.
 pub const DEFAULT_SEGMENT_BYTES: u32 = 64 * 1024 * 1024;
@@ -291,7 +291,7 @@ impl BlockLog {
             Record::Executed(execution) => {
                 let height = execution.digest.record.height;
                 let is_replayed = height <= summary.last_executed_height
-                    && ignore_corruption(self.reader.read_execution(height))?
+                    && ignore_unreadable(self.reader.read_execution(height))?
                         .is_some_and(|stored| stored.as_ref() == Some(execution));
                 if !is_replayed {
                     summary.add_execution(execution);

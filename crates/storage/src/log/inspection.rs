@@ -12,7 +12,7 @@ use super::{
     recovery::ScannedSegment,
     sealed::Shared,
 };
-use crate::{ArchiveStore, FileSystem, StorageResult, ignore_corruption};
+use crate::{ArchiveStore, FileSystem, StorageResult, ignore_unreadable};
 
 /// Returns the registry ids of the lowest and the highest execution records in the sealed segments
 /// that `directory` holds or lists. It skips what cannot be read, and changes nothing.
@@ -27,12 +27,12 @@ pub fn sample_registry_ids(
     let (table, mut ids) = (Table::Executions, BTreeSet::new());
     let heights = shared.catalog.read().list_extreme_executions();
     for height in heights {
-        let copies = ignore_corruption(shared.find_copies(table, &(height..height + 1)))?;
+        let copies = ignore_unreadable(shared.find_copies(table, &(height..height + 1)))?;
         for copy in copies.into_iter().flatten() {
-            if let Some((file, index)) = ignore_corruption(shared.open_segment(copy))?.flatten()
+            if let Some((file, index)) = ignore_unreadable(shared.open_segment(copy))?.flatten()
                 && let Some(span) = index.find_span(table, height)
             {
-                let record = ignore_corruption(read_indexed_entry(&*file, span, (table, height)))?;
+                let record = ignore_unreadable(read_indexed_entry(&*file, span, (table, height)))?;
                 ids.extend(record.map(|record: ExecutionRecord| record.digest.registry_id));
             }
         }

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     ArchiveStore, FileSystem, StorageResult, archive::ObjectDigest, ignore_corruption,
-    move_intact_file, replace_file,
+    ignore_unreadable, move_intact_file, replace_file,
 };
 
 /// Changes sealed segments. Its methods are slow, but never block appends or reads.
@@ -72,7 +72,8 @@ impl LogMaintenance {
         Ok(())
     }
 
-    /// Does one step of `prune_below`. Returns false if no segment is left to remove.
+    /// Does one step of `prune_below`. Returns false if no segment is left to remove, or if the
+    /// block records of the oldest one are unavailable.
     pub fn prune_oldest_segment(&self, height: Height) -> StorageResult<bool> {
         let _maintenance = self.shared.maintenance.lock();
         let name = self
@@ -87,7 +88,9 @@ impl LogMaintenance {
         let Some(name) = name else {
             return Ok(false);
         };
-        let leaves = self.read_leaves(name)?;
+        let Some(leaves) = ignore_unreadable(self.read_leaves(name))? else {
+            return Ok(false);
+        };
         let result = write_leaves(&*self.shared.bulk, &leaves);
         let mut catalog = self.shared.catalog.write();
         (catalog.lost).retain(|(table, key)| !name.get_range(*table).contains(key));
@@ -181,7 +184,7 @@ impl LogMaintenance {
             return Ok(None);
         };
         let Some((file, index)) =
-            ignore_corruption(shared.open_segment(SegmentCopy::from_local(name)))?.flatten()
+            ignore_unreadable(shared.open_segment(SegmentCopy::from_local(name)))?.flatten()
         else {
             return Ok(Some(0));
         };

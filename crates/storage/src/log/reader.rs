@@ -20,7 +20,7 @@ use super::{
     record::Summary,
     sealed::Shared,
 };
-use crate::{File, StorageError, StorageResult, ignore_corruption};
+use crate::{File, StorageError, StorageResult, ignore_corruption, ignore_unreadable};
 
 /// Bounds the reads of one `LogReader::widen_gap`.
 const MAX_WIDENING_STEPS: usize = 1_024;
@@ -152,8 +152,8 @@ impl LogReader {
     /// Reads the records of `height`, so that damage to them becomes a gap, and ends that gap if
     /// they are intact. Returns the length of the intact payloads.
     pub fn check_height(&self, height: Height) -> StorageResult<usize> {
-        let execution = ignore_corruption(self.read_execution(height))?.flatten();
-        let batches = ignore_corruption(self.read_batches(height))?.flatten();
+        let execution = ignore_unreadable(self.read_execution(height))?.flatten();
+        let batches = ignore_unreadable(self.read_batches(height))?.flatten();
         let keys = [Table::Commits, Table::Executions].map(|table| (table, height.0));
         let is_lost = |key| self.shared.catalog.read().lost.contains(key);
         if execution.is_some() && batches.is_some() && keys.iter().any(is_lost) {
@@ -167,10 +167,7 @@ impl LogReader {
     /// becomes a gap. `next_height` wraps around, and stays at a height that is unavailable.
     pub fn check_archived_heights(&self, next_height: &mut Height) -> StorageResult<()> {
         fn skip_corrupt<T>(result: StorageResult<Option<T>>) -> StorageResult<Option<T>> {
-            match result {
-                Err(error) if error.is_corruption() => Ok(None),
-                result => result,
-            }
+            ignore_corruption(result).map(Option::flatten)
         }
         let (height_count, mut byte_count) = (self.get_last_height().0, 0);
         for _ in 0..height_count.min(MAX_CHECKED_HEIGHTS) {
@@ -223,7 +220,7 @@ impl LogReader {
         });
         (segment_results.chain(record_results).filter(Result::is_err))
             .take(MAX_FAILED_RECHECKS)
-            .try_for_each(|result| ignore_corruption(result).map(drop))
+            .try_for_each(|result| ignore_unreadable(result).map(drop))
     }
 
     /// Reads the heights above and below the gap with `height`, as far as that finds more damage.
@@ -282,7 +279,7 @@ impl LogReader {
                     break;
                 }
                 if let Some((_, index)) =
-                    ignore_corruption(self.shared.open_segment(copy))?.flatten()
+                    ignore_unreadable(self.shared.open_segment(copy))?.flatten()
                 {
                     signed.extend(list_keys(&self.shared.catalog.read(), &index));
                     while signed.len() > max_count {

@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     ArchiveStore, File, FileSystem, StorageError, StorageResult, TEMPORARY_SUFFIX,
-    archive::ArchivedFile, cache::SegmentCache, ignore_corruption,
+    archive::ArchivedFile, cache::SegmentCache, ignore_corruption, ignore_unreadable,
 };
 
 /// Most sealed segments that are open, with their indexes in memory.
@@ -239,7 +239,7 @@ impl Shared {
         drop(catalog);
         let (mut id, mut entries) = (ManifestId::Archive(0), Vec::new());
         if let Some(last_id @ ManifestId::Archive(number)) = last_id {
-            (id, entries) = match ignore_corruption(self.load_manifest(&cache, last_id))?.flatten()
+            (id, entries) = match ignore_unreadable(self.load_manifest(&cache, last_id))?.flatten()
             {
                 Some(entries) if entries.len() < MAX_MANIFEST_ENTRIES => {
                     (last_id, entries.to_vec())

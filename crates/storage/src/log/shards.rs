@@ -13,7 +13,7 @@ use super::{
     manifest::{MAX_MANIFEST_ENTRIES, ManifestEntry, ManifestId, write_manifest},
     sealed::{Shared, format_shard_prefix, unpack_shard},
 };
-use crate::{StorageResult, archive::ObjectDigest, ignore_corruption};
+use crate::{StorageResult, archive::ObjectDigest, ignore_unreadable};
 
 /// The caller of each method holds the `maintenance` lock.
 impl Shared {
@@ -43,7 +43,7 @@ impl Shared {
         }
         let mut entries = Vec::new();
         for copy in copies {
-            if let Some((_, index)) = ignore_corruption(self.open_segment(copy))?.flatten() {
+            if let Some((_, index)) = ignore_unreadable(self.open_segment(copy))?.flatten() {
                 entries.push(ManifestEntry::new(
                     copy.name,
                     &index,

@@ -9,7 +9,7 @@ use std::ops::Range;
 use crate::{
     File, FileSystem, MAX_TERMS_ENTRY_BYTES, StorageError, StorageResult, TermsChunk,
     header::{FileFormat, HEADER_BYTES},
-    ignore_corruption, replace_file, salvage_file,
+    ignore_corruption, open_replaceable_file, replace_file, salvage_file,
 };
 
 /// Number of terms in a sealed segment.
@@ -165,13 +165,13 @@ pub struct SalvagedSegment {
 }
 
 /// Reads `ranges`, which are consecutive from the first index of `segment`, from a file that may
-/// be missing, short or corrupt. Fails for a file of another format version.
+/// be missing, inaccessible, short or corrupt. Fails for a file of another format version.
 pub fn salvage_terms_segment(
     directory: &dyn FileSystem,
     segment: u64,
     ranges: impl IntoIterator<Item = Range<u64>>,
 ) -> StorageResult<SalvagedSegment> {
-    let mut file = directory.open_file(&format_sealed_name(segment))?;
+    let mut file = open_replaceable_file(directory, &format_sealed_name(segment))?;
     let is_sealed = file.is_some();
     if !is_sealed {
         file = directory.open_file(&format_tail_name(segment))?;

@@ -118,10 +118,13 @@ impl TermsReader {
             return read_entries(file, range, |group| Ok(tail.table.get_group_offset(group)));
         }
         let sealed_files = &self.shared.sealed_files;
-        let (file, length) = sealed_files.get_or_load(segment, || self.open_sealed(segment))?;
-        read_entries(&*file, range, |group| {
-            read_group_offset(&*file, length, group)
-        })
+        (sealed_files.get_or_load(segment, || self.open_sealed(segment)))
+            .and_then(|(file, length)| {
+                read_entries(&*file, range, |group| {
+                    read_group_offset(&*file, length, group)
+                })
+            })
+            .map_err(StorageError::into_recoverable)
     }
 
     fn open_sealed(&self, segment: u64) -> StorageResult<(Arc<dyn File>, u64)> {

@@ -39,8 +39,8 @@ pub(crate) type ExpectedBlocks = BTreeMap<Height, ExpectedBlock>;
 
 /// Why a stored block differs from the one of the operator's chain.
 pub(crate) enum Mismatch {
-    /// The block at this height is damaged despite its checksum, because its stored child names the
-    /// right parent. The backfill replaces it once the height is marked as diverged.
+    /// The block at this height is damaged despite its checksum, because its stored child or execution
+    /// record has the right hash. The backfill replaces it once the height is marked as diverged.
     Altered(Height),
     /// A restart has abandoned the block.
     Abandoned,
@@ -55,11 +55,15 @@ pub(super) fn find_mismatch(
     if stored.compute_hash(registry_id) == hash || log.is_height_diverged(stored.height) {
         return None;
     }
-    Some(match log.read_block(stored.height.get_next()) {
-        Ok(Some((child, _))) if child.parent.data.block_hash == hash => {
-            Mismatch::Altered(stored.height)
-        }
-        _ => Mismatch::Abandoned,
+    let (child, execution) = (
+        log.read_block(stored.height.get_next()),
+        log.read_execution(stored.height),
+    );
+    let is_named = matches!(child, Ok(Some((child, _))) if child.parent.data.block_hash == hash)
+        || matches!(execution, Ok(Some(execution)) if execution.digest.record.block_hash == hash);
+    Some(match is_named {
+        true => Mismatch::Altered(stored.height),
+        false => Mismatch::Abandoned,
     })
 }
 

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use vidalia_peers::Verdict;
-use vidalia_storage::{FileSystem, LogReader, StorageResult, ignore_corruption};
+use vidalia_storage::{FileSystem, LogReader, StorageResult, ignore_unreadable};
 use vidalia_types::{Block, Exclusions, Hash, Height, OperatorId, is_frontier_height};
 
 use super::{
@@ -303,7 +303,7 @@ impl BlockBackfill {
                 Err(mismatch) => return Ok(BlockEvent::Mismatch(mismatch, None)),
             };
             let has_added_frontiers = match should_add_frontiers {
-                true => ignore_corruption(add_missing_frontiers(&log))?,
+                true => ignore_unreadable(add_missing_frontiers(&log))?,
                 false => Some(false),
             };
             if has_added_frontiers == Some(true) {

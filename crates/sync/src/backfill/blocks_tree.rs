@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use vidalia_history::{hash_record, parse_frontier, read_frontier};
 use vidalia_merkle::Frontier;
-use vidalia_storage::{LogReader, Record, StorageResult, ignore_corruption};
+use vidalia_storage::{LogReader, Record, StorageResult, ignore_unreadable};
 use vidalia_types::{
     ExecutionRecord, FRONTIER_INTERVAL, Hash, Height, ResultDetails, TreeHead, is_frontier_height,
 };
@@ -98,12 +98,12 @@ pub(super) fn read_intact_execution(
     log: &LogReader,
     height: Height,
 ) -> StorageResult<Option<ExecutionRecord>> {
-    Ok(ignore_corruption(log.read_execution(height))?.flatten())
+    Ok(ignore_unreadable(log.read_execution(height))?.flatten())
 }
 
 /// Returns the blocks tree before `height`, if `log` has the records from the previous frontier on.
 pub(super) fn compute_frontier(log: &LogReader, height: Height) -> StorageResult<Option<Frontier>> {
-    Ok(ignore_corruption(read_frontier(log, height))?.flatten())
+    Ok(ignore_unreadable(read_frontier(log, height))?.flatten())
 }
 
 fn has_format_1(execution: &ExecutionRecord) -> bool {

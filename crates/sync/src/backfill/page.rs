@@ -7,7 +7,7 @@ use std::{ops::Range, sync::Arc};
 
 use vidalia_history::{hash_record, parse_frontier, rebuild_results};
 use vidalia_merkle::Frontier;
-use vidalia_storage::{FileSystem, LogReader, Record, StorageResult, ignore_corruption};
+use vidalia_storage::{FileSystem, LogReader, Record, StorageResult, ignore_unreadable};
 use vidalia_types::{
     Batch, Block, ExecutionRecord, FRONTIER_INTERVAL, Hash, Height, ParsedBatch, QuorumCertificate,
     RegistryId, ResultDetail, ResultDetails, Signature, StateRoot, StateSummary, TreeHead,
@@ -90,7 +90,7 @@ impl Anchor {
                 None => read_signed_head(log, bulk, Height(later_height - 1))?,
             };
         }
-        let block = ignore_corruption(log.read_block(height))?.flatten();
+        let block = ignore_unreadable(log.read_block(height))?.flatten();
         let records = block.zip(read_intact_execution(log, height)?);
         Ok(records.map(|((block, _), execution)| Self::new(&block, &execution, head)))
     }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vidalia_storage::{LogReader, StorageResult, ignore_corruption};
+use vidalia_storage::{LogReader, StorageResult, ignore_unreadable};
 use vidalia_types::{
     Batch, Block, ExecutionRecord, Hash, Height, Period, decode, encode, hash_value,
     is_frontier_height,
@@ -64,7 +64,7 @@ pub(crate) fn read_page(
 ) -> StorageResult<Option<Vec<u8>>> {
     let (mut entries, mut byte_count) = (Vec::new(), 0);
     for height in iterate_descending(&heights) {
-        let Some(entry) = ignore_corruption(read_entry(log, height))?.flatten() else {
+        let Some(entry) = ignore_unreadable(read_entry(log, height))?.flatten() else {
             break;
         };
         let is_full = byte_count >= MIN_PAGE_BYTES;

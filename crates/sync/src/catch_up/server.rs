@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use vidalia_consensus::CommittedBlock;
-use vidalia_storage::{LogReader, StorageResult, ignore_corruption};
+use vidalia_storage::{LogReader, StorageResult, ignore_unreadable};
 use vidalia_types::{Batch, Block, Height, Job, Queue, QuorumCertificate, RestartId};
 
 use super::{
@@ -90,7 +90,7 @@ impl Reader {
     ) -> StorageResult<Option<(Arc<Block>, Option<QuorumCertificate>)>> {
         let entry = match self.unlogged.get(&height) {
             Some(commit) => Some((commit.block.clone(), commit.certificate)),
-            None => (ignore_corruption(self.log.read_block(height))?.flatten())
+            None => (ignore_unreadable(self.log.read_block(height))?.flatten())
                 .map(|(block, certificate)| (Arc::new(block), certificate)),
         };
         if let Some((block, _)) = &entry {
@@ -176,7 +176,7 @@ impl Reader {
                 .map(|batch| Some(batch.as_ref()?.get_batch().clone()))
                 .collect(),
             None => {
-                let batches = ignore_corruption(self.log.read_batches(height))?.flatten();
+                let batches = ignore_unreadable(self.log.read_batches(height))?.flatten();
                 batches.into_iter().flatten().map(Some).collect()
             }
         };

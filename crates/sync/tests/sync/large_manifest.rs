@@ -32,7 +32,8 @@ fn create_large_source() -> Source {
         root: manifest.summary.compute_root(),
     }));
     assert!(encode(&manifest).len() > MAX_MESSAGE_BYTES);
-    SnapshotAssembler::open(context, manifest).unwrap();
+    let assembler = SnapshotAssembler::open(context, manifest).unwrap();
+    assembler.reuse_chunks().unwrap();
     for name in files.list_files_with_prefix("snapshot-").unwrap() {
         if name.ends_with(SNAPSHOT_SUFFIX) {
             files.remove_file(&name).unwrap();

@@ -21,6 +21,7 @@ pub const BOUND_WITHOUT_RESTARTS: RestartBound = RestartBound {
     },
     committee_epoch: Epoch(u32::MAX),
 };
+const SLOW_WRITE_MS: u64 = 100_000;
 const TICK_MS: u64 = 5;
 const ONE_WAY_DELAY_MS: u64 = 20;
 
@@ -78,6 +79,7 @@ enum Event {
     Request(OperatorId, Message),
     Reply(OperatorId, Message),
     ClientJob(Job<Completion>),
+    Completion(Completion),
 }
 
 pub struct Network {
@@ -88,6 +90,8 @@ pub struct Network {
     pub link_bytes_per_ms: Option<u64>,
     /// The one-way delay of `LimitNextPage`.
     pub page_limit_delay_ms: u64,
+    /// A job of the client takes `SLOW_WRITE_MS` if it adds this many bytes to a partial snapshot on this disk.
+    pub slow_disk: Option<(Disk, u64)>,
     pub added_peers: Vec<OperatorId>,
     /// The response bytes that the client received from each server.
     pub received_bytes: BTreeMap<OperatorId, u64>,
@@ -141,6 +145,7 @@ impl Network {
             loss_percent: 0,
             link_bytes_per_ms: None,
             page_limit_delay_ms: ONE_WAY_DELAY_MS,
+            slow_disk: None,
             added_peers: Vec::new(),
             received_bytes: BTreeMap::new(),
             is_finished: false,
@@ -158,7 +163,7 @@ impl Network {
         min_height: u64,
     ) -> SyncClient {
         self.events
-            .retain(|_, event| !matches!(event, Event::ClientJob(_)));
+            .retain(|_, event| !matches!(event, Event::ClientJob(_) | Event::Completion(_)));
         self.is_finished = false;
         let peers = (0..OPERATOR_COUNT).map(OperatorId).collect();
         let (context, scheme, seed) = (disk.context.clone(), Arc::new(Bls), self.rng.random());
@@ -177,7 +182,7 @@ impl Network {
     }
 
     fn schedule_event(&mut self, delay_ms: u64, event: Event) {
-        if matches!(event, Event::ClientJob(_))
+        if matches!(event, Event::ClientJob(_) | Event::Completion(_))
             || self.rng.random_range(0..100) >= self.loss_percent
         {
             let due_ms = self.now.monotonic_ms + delay_ms + self.rng.random_range(0..2 * TICK_MS);
@@ -204,7 +209,21 @@ impl Network {
                         message.get_item_bytes() as u64;
                     client.handle_message(now, from, message);
                 }
-                Event::ClientJob(job) => client.handle_completion(now, job.run())?,
+                Event::ClientJob(job) => match self.slow_disk.clone() {
+                    None => client.handle_completion(now, job.run())?,
+                    Some((disk, min_bytes)) => {
+                        let (old_lengths, completion) = (disk.list_lengths(), job.run());
+                        let count_added_bytes = |(name, length): (String, u64)| {
+                            length.saturating_sub(old_lengths.get(&name).copied().unwrap_or(0))
+                        };
+                        let lengths = disk.list_lengths().into_iter();
+                        let partial_files = lengths.filter(|(name, _)| name.ends_with(".partial"));
+                        let added_bytes: u64 = partial_files.map(count_added_bytes).sum();
+                        let delay_ms = SLOW_WRITE_MS * u64::from(added_bytes >= min_bytes);
+                        self.schedule_event(delay_ms, Event::Completion(completion));
+                    }
+                },
+                Event::Completion(completion) => client.handle_completion(now, completion)?,
             }
         }
         for action in client.poll_actions(now) {

@@ -1,6 +1,6 @@
-//! An older state keeps the terms that a newer one needs, because they may be the only copy.
+//! An older state keeps a newer one and its terms, because they may be the only copy.
 
-use vidalia_ledger::{Ledger, write_genesis_state};
+use vidalia_ledger::{Ledger, discard_snapshots, read_served_manifests, write_genesis_state};
 use vidalia_storage::{FileSystem, SEGMENT_TERMS};
 use vidalia_types::limits::MAX_OPERATIONS;
 
@@ -79,4 +79,28 @@ fn keep_terms_when_writing_the_genesis_state() {
         std::sync::Arc::make_mut(&mut context.genesis).test_state = None;
         write_genesis_state(&context).unwrap();
     });
+}
+
+#[test]
+fn keep_newer_snapshots_when_fetching_older_snapshot() {
+    let (old, mut new) = (
+        Source::create_with_snapshot(),
+        Source::create_with_snapshot(),
+    );
+    new.issue_receipts(10);
+    new.write_snapshot();
+    let disk = new.disk.copy_files();
+    assert!(disk.files.flip_bit("terms-000002.tail", 8 * 5_000));
+    assert!(Ledger::load(&disk.context).unwrap().is_none());
+    let discarded = disk.copy_files();
+    discard_snapshots(&discarded.context).unwrap();
+    for disk in [&disk, &discarded] {
+        let mut network = Network::new(&old, &[], 0);
+        let mut client = network.start_client(disk, None, 0);
+        network.run_until_finished(&mut client);
+        let manifests = read_served_manifests(&disk.context).unwrap();
+        let heights = manifests.iter().map(|manifest| manifest.summary.height);
+        assert_eq!(heights.max(), Some(new.snapshot_height));
+    }
+    new.check_rebuilt_disk(&disk);
 }

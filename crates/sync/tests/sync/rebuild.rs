@@ -334,3 +334,23 @@ fn run_slow_rebuild(has_second_client: bool) -> bool {
     }
     network.is_finished && Ledger::load(&disk.context).unwrap().is_some()
 }
+
+#[test]
+fn finish_rebuild_although_peers_replace_each_snapshot_while_local_chunks_are_copied() {
+    let mut source = Source::create_with_snapshot();
+    let disk = source.disk.copy_files();
+    let mut network = Network::new(&source, &[], 0);
+    let length =
+        disk.list_lengths()[&format!("snapshot-{:020}.complete", source.snapshot_height.0)];
+    // The copy takes 100 s, and the peers keep a snapshot that nobody reads for 20 s.
+    network.slow_disk = Some((disk.clone(), length / 2));
+    let mut client = network.start_client(&disk, None, 0);
+    for _ in 0..15 {
+        source.issue_receipts(1);
+        source.write_snapshot();
+        network.run_for(&mut client, 10_000);
+    }
+    assert!(network.is_finished, "{:?}", client.get_progress());
+    let ledger = Ledger::load(&disk.context).unwrap().unwrap();
+    assert!(ledger.get_summary().terms.size > RECEIPT_COUNT + 10);
+}

@@ -1,13 +1,16 @@
 //! An operator that executes blocks without consensus, and whose files the peers serve.
 
-use std::sync::{Arc, LazyLock};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, LazyLock},
+};
 
 use vidalia_crypto::{Bls, SignatureScheme, derive_test_account_key, sign_request};
 use vidalia_devnet_state::write_test_state;
 use vidalia_governance::{Change, GovernanceOperation, testing::*};
 use vidalia_ledger::{Ledger, LedgerContext};
 use vidalia_storage::{
-    BlockLog, LogReader, MemoryArchive, MemoryFileSystem, Record, SEGMENT_TERMS,
+    BlockLog, FileSystem, LogReader, MemoryArchive, MemoryFileSystem, Record, SEGMENT_TERMS,
 };
 use vidalia_types::{limits::*, *};
 
@@ -42,6 +45,15 @@ impl Disk {
 
     pub fn copy_files(&self) -> Self {
         Self::new(self.context.genesis.clone(), self.files.copy_files())
+    }
+
+    pub fn list_lengths(&self) -> BTreeMap<String, u64> {
+        let read_length = |name: String| {
+            let file = self.files.open_file(&name).unwrap().unwrap();
+            (name, file.get_length().unwrap())
+        };
+        let names = self.files.list_files().unwrap();
+        names.into_iter().map(read_length).collect()
     }
 
     pub fn open_log(&self) -> BlockLog {

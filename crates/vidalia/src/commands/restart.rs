@@ -199,17 +199,21 @@ fn describe_report(report: &OperatorReport) -> String {
     )
 }
 
-/// Returns what `document` undoes. Only its draft has `reports`.
-fn describe_loss(document: &RestartDocument, reports: &[OperatorReport]) -> Option<String> {
+/// Returns what `document` undoes. Only its draft has `reports`, and only its endorser a `signed_height`.
+fn describe_loss(
+    document: &RestartDocument,
+    reports: &[OperatorReport],
+    signed_height: Option<Height>,
+) -> Option<String> {
     let (base_height, lost_height) = (document.base_height, document.lost_height);
     let confirmed = Vec::from_iter(
         reports
             .iter()
             .filter(|report| report.signed_height != UNKNOWN_HEIGHT),
     );
-    let has_lost_block = confirmed
-        .iter()
-        .any(|report| report.signed_height > base_height);
+    let has_lost_block = (confirmed.iter().map(|report| report.signed_height))
+        .chain(signed_height)
+        .any(|height| height > base_height);
     if lost_height.0 == 0 {
         return None;
     } else if lost_height != UNKNOWN_HEIGHT || has_lost_block {
@@ -237,7 +241,11 @@ fn describe_loss(document: &RestartDocument, reports: &[OperatorReport]) -> Opti
     Some(text)
 }
 
-fn describe_document(document: &RestartDocument, reports: &[OperatorReport]) -> String {
+fn describe_document(
+    document: &RestartDocument,
+    reports: &[OperatorReport],
+    signed_height: Option<Height>,
+) -> String {
     let mut text = format!(
         "document {}\n{} continues after height {}, at block time {}",
         document.compute_hash(),
@@ -248,7 +256,7 @@ fn describe_document(document: &RestartDocument, reports: &[OperatorReport]) -> 
     if document.is_base_final {
         text += "\nthat block is final; the document only completes the switch to the next epoch";
     }
-    text.extend(describe_loss(document, reports).map(|loss| format!("\n{loss}")));
+    text.extend(describe_loss(document, reports, signed_height).map(|loss| format!("\n{loss}")));
     let periods = &document.excluded_periods;
     if !periods.is_empty() {
         let format_start = |period: Period| format_time(period.0.saturating_mul(PERIOD_MS));
@@ -268,12 +276,16 @@ fn describe_document(document: &RestartDocument, reports: &[OperatorReport]) -> 
 fn build_result(
     document: &RestartDocument,
     reports: &[OperatorReport],
+    signed_height: Option<Height>,
     conclusion: &str,
 ) -> (Value, String) {
     let json = json!({"document_hash": document.compute_hash(), "document": document});
     (
         json,
-        format!("{}\n{conclusion}", describe_document(document, reports)),
+        format!(
+            "{}\n{conclusion}",
+            describe_document(document, reports, signed_height)
+        ),
     )
 }
 
@@ -297,6 +309,7 @@ pub fn run_restart(command: RestartCommand, format: Output) -> CommandResult {
             build_result(
                 &file.document,
                 &reports,
+                None,
                 &Vec::from_iter(reports.iter().map(describe_report)).join("\n"),
             )
         }
@@ -307,15 +320,19 @@ pub fn run_restart(command: RestartCommand, format: Output) -> CommandResult {
             output,
         } => {
             let file: RestartFile = read_file(document)?;
-            if file.document.lost_height.0 > 0 && !accept_loss {
-                let description = describe_document(&file.document, &[]);
-                return Err(RejectedError(format!("{description}\nif no operator and no backup has these blocks, pass --accept-loss")).into());
-            }
-            let endorsement = run_on_operator(&config, |operator| {
-                operator.endorse_document(&file, get_unix_ms())
+            let may_endorse = file.document.lost_height.0 == 0 || accept_loss;
+            let (signed_height, endorsement) = run_on_operator(&config, |operator| {
+                let signed_height = Some(operator.get_signed_height());
+                let endorsement =
+                    may_endorse.then(|| operator.endorse_document(&file, get_unix_ms()));
+                Ok((signed_height, endorsement.transpose()?))
             })?;
+            let Some(endorsement) = endorsement else {
+                let description = describe_document(&file.document, &[], signed_height);
+                return Err(RejectedError(format!("{description}\nif no operator and no backup has these blocks, pass --accept-loss")).into());
+            };
             write_document(&output, &endorsement, "an endorsement")?;
-            build_result(&file.document, &[], "endorsed")
+            build_result(&file.document, &[], signed_height, "endorsed")
         }
         RestartCommand::Apply {
             config,
@@ -333,7 +350,7 @@ pub fn run_restart(command: RestartCommand, format: Output) -> CommandResult {
                 true => "applied; start the operator",
                 false => "applied; start the operator, which fetches the blocks that it lacks",
             };
-            build_result(&file.document, &[], conclusion)
+            build_result(&file.document, &[], None, conclusion)
         }
     };
     format.print_result(&json, text);
@@ -370,7 +387,11 @@ mod tests {
                     uncommitted_blocks: Default::default(),
                 }
             }));
-            describe_loss(&draft_restart(&reports, 0).unwrap().document, &reports)
+            describe_loss(
+                &draft_restart(&reports, 0).unwrap().document,
+                &reports,
+                None,
+            )
         };
         let (base, unknown) = (Height(9), UNKNOWN_HEIGHT);
         assert_eq!(describe_draft([base; 4]), None);

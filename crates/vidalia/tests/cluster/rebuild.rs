@@ -204,12 +204,10 @@ async fn start_rebuild_with_deferred_terms(segment_count: usize, plan: ClusterPl
 }
 
 #[tokio::test]
-async fn vote_without_answering_until_deferred_terms_arrive() {
+async fn abstain_without_answering_until_deferred_terms_arrive() {
     let mut cluster = start_rebuild_with_deferred_terms(64, ClusterPlan::default()).await;
-    wait_for_status(&cluster, TARGET, |status| {
-        status["consensus"]["is_voting"] == true
-    })
-    .await;
+    let status = cluster.get_path(TARGET, "/v1/status").await.json;
+    assert_eq!(status["consensus"]["is_voting"], false, "{status}");
     remove_barrier(&cluster);
     wait_for_status(&cluster, TARGET, |status| status["signing"] == true).await;
     assert_eq!(count_sealed_terms_files(&cluster), 64);

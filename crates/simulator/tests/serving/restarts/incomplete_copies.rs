@@ -3,7 +3,7 @@
 use super::*;
 
 /// Replaces the snapshots of `backup` with those of `source`.
-fn replace_snapshots(backup: &Disks, source: &dyn FileSystem) {
+pub fn replace_snapshots(backup: &Disks, source: &dyn FileSystem) {
     for name in backup.data.list_files_with_prefix("snapshot-").unwrap() {
         backup.data.remove_file(&name).unwrap();
     }

@@ -11,6 +11,7 @@ mod incomplete_copies;
 mod loss_restarts;
 mod lost_blocks;
 mod lost_snapshots;
+mod only_copies;
 mod superseded_restarts;
 mod time_reset_restarts;
 

@@ -114,3 +114,22 @@ fn replace_blocks_of_diverged_heights() {
         [&log, &CURRENT.log].map(|log| log.get_reader().read_batches(Height(FORK_HEIGHT)).unwrap());
     assert_eq!(actual, expected);
 }
+
+#[test]
+fn report_altered_block_without_a_certificate_below_a_gap() {
+    let (disk, _) = copy_source_disk(&CURRENT, |_, _| false);
+    let mut log = disk.open_log();
+    for height in (1..=30).chain(60..=LAST_HEIGHT) {
+        let mut records = read_records(&CURRENT.log.get_reader(), height);
+        for record in records.iter_mut().filter(|_| height == 30) {
+            if let Record::Committed { block, .. } = record {
+                Arc::make_mut(block).timestamp_ms += 1;
+            }
+        }
+        log.append(&records, true).unwrap();
+    }
+    let (_, mut client) = start_client(&disk, log.get_reader());
+    Network::new(&CURRENT, &[], 0).run_for(&mut client, 20_000);
+    assert!(!client.has_abandoned_block());
+    assert_eq!(client.take_altered_height(), Some(Height(30)));
+}

@@ -2,6 +2,7 @@
 
 mod block_proofs;
 mod cursors;
+mod two_faults;
 
 use std::{fs, ops::Range, path::PathBuf, time::Duration};
 
@@ -43,19 +44,25 @@ fn kill_operators(cluster: &mut TestCluster, operators: Range<u16>) {
         .unwrap();
 }
 
-/// Runs the stopped `operators` until they hold the same blocks, and drafts `restart.json`.
-async fn draft_document(cluster: &mut TestCluster, operators: Range<u16>) -> Value {
+/// Runs the stopped `operators` until they hold the same blocks, as step 1 says.
+async fn run_until_halted(cluster: &mut TestCluster, operators: Range<u16>) {
     start_operators(cluster, operators.clone());
     wait_until("all operators are halted at one height", async || {
         let statuses = Vec::from_iter(operators.clone().map(|id| fetch_status(cluster, id)));
         let is_halted = |status: &Value| {
             status["consensus"].is_object()
+                && status["sync"].is_null()
                 && status["signing"] == false
                 && status["height"] == statuses[0]["height"]
         };
         statuses.iter().all(is_halted).then_some(())
     })
     .await;
+}
+
+/// Follows steps 1 to 3 with the stopped `operators`, and returns the document in `restart.json`.
+async fn draft_document(cluster: &mut TestCluster, operators: Range<u16>) -> Value {
+    run_until_halted(cluster, operators.clone()).await;
     let command = format!("restart inspect {} --output report", build_config_option(0));
     cluster
         .workspace

@@ -1,0 +1,15 @@
+# Restored operators refused the only current snapshot
+
+**Finder.** A model that tested the operator's procedures.
+
+**Symptom.** Three of four pruning operators restored backups soon after a resharing. They never fetched the snapshot of the fourth, which preceded that resharing, and so could not endorse. The same held after a restart.
+
+**Cause.** Such a snapshot needs a quorum of holders and of members without a log. A member with a log that ends below the snapshot was neither.
+
+**Fix.** A member makes no claim if its log ends before both that height and the consensus epoch that its secrets directory records. It has then lost whatever it knew about the snapshot, as a wiped member has. The messages keep their format.
+
+**Cost.** A restored member now counts like a wiped one, so a faulty member can confirm a lost snapshot if a quorum consists of faulty, wiped and restored members, and of absent ones that applied a document without its base. At most `f` are absent, so that takes over `f` of the others.
+
+**Test.** The two tests `accept_only_snapshot_from_before_a_…_with_older_backups` in crates/simulator/tests/serving/restarts/only_copies.rs.
+
+**Rejected.** Letting the client count every log that ends below the snapshot. An endorser that has not yet applied a document with a loss has such a log, and would help to confirm a lost snapshot.
