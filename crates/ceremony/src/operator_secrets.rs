@@ -77,6 +77,16 @@ impl OperatorSecrets {
         })
     }
 
+    /// Returns the epoch of each key share in `directory`.
+    pub fn list_share_epochs(
+        &self,
+        directory: &dyn FileSystem,
+    ) -> Result<Vec<Epoch>, CeremonyError> {
+        let ring = KeyFile::read_newest(directory, &self.identity)?.ring;
+        let (_, ceremonies) = ring.list_public_names();
+        Ok(ceremonies.iter().map(|id| id.epoch).collect())
+    }
+
     pub fn sign_identity(&self) -> Signature {
         sign_identity(&self.identity, &self.identity_key)
     }

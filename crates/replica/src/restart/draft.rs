@@ -1,12 +1,13 @@
 //! Derives the document from the operators' reports.
 
 use vidalia_types::{
-    ByteString, FileVersion, RestartDocument, get_quorum, limits::MAX_CHECKPOINT_LAG_MS,
+    Batch, Block, ByteString, FileVersion, QuorumCertificate, RestartDocument, decode, encode,
+    get_quorum, limits::MAX_CHECKPOINT_LAG_MS,
 };
 
 use super::{
     error::{RestartError, RestartResult},
-    files::{OperatorReport, RestartFile, UNKNOWN_HEIGHT},
+    files::{BlockSummary, OperatorReport, RestartFile, UNKNOWN_HEIGHT},
 };
 
 /// Returns the latest time to which an unconfirmed operator would reset, or 0. It may have signed
@@ -16,6 +17,42 @@ fn find_unknown_reset_ms(reports: &[OperatorReport]) -> u64 {
         .filter(|report| report.signed_height == UNKNOWN_HEIGHT)
         .filter_map(|report| report.time_reset)
         .fold(0, |latest_ms, reset| latest_ms.max(reset.timestamp_ms))
+}
+
+/// Returns the last of the uncommitted blocks of `holder` that one of `reports` has recorded as
+/// signed, and the encoded blocks up to it.
+fn find_recorded_block(
+    holder: &OperatorReport,
+    reports: &[OperatorReport],
+) -> Option<(BlockSummary, ByteString)> {
+    let (mut blocks, mut certificate): (Vec<(Block, Vec<Batch>)>, QuorumCertificate) =
+        decode(&holder.uncommitted_blocks.0).ok()?;
+    loop {
+        let (block, _) = blocks.last()?;
+        let summary = BlockSummary::new(&holder.registry_id, block);
+        if !block.is_final && (reports.iter()).any(|report| report.recorded_hash == summary.hash) {
+            return Some((summary, ByteString(encode(&(blocks, certificate)))));
+        }
+        certificate = block.parent;
+        blocks.pop();
+    }
+}
+
+/// Returns the highest block that `reports` show to be committed, and the blocks that lead to it. A
+/// power loss can remove the commit of a signed block from every log.
+fn select_committed_base(reports: &[OperatorReport]) -> (BlockSummary, ByteString) {
+    let logged = reports.iter().map(|report| report.committed);
+    let logged = logged.max().unwrap_or_default();
+    // An operator that has signed a lost block needs its last logged period among the excluded ones.
+    let is_endorsable = |base: &BlockSummary| {
+        base.get_period() == logged.get_period()
+            || (reports.iter()).all(|report| report.recorded_height <= base.height)
+    };
+    (reports.iter())
+        .filter_map(|holder| find_recorded_block(holder, reports))
+        .filter(|(base, _)| *base > logged && is_endorsable(base))
+        .max_by_key(|(base, blocks)| (*base, blocks.0.len()))
+        .unwrap_or((logged, ByteString::default()))
 }
 
 /// Returns the document that each honest author of `reports` can endorse, unless at Unix time
@@ -28,15 +65,15 @@ pub fn draft_restart(reports: &[OperatorReport], now_ms: u64) -> RestartResult<R
     .ok_or(RestartError::NoBlock)?;
     // A document with a final base can declare no loss, so only operators with a known signed
     // height endorse it.
-    let known_reports = (reports.iter()).filter(|report| report.signed_height != UNKNOWN_HEIGHT);
-    let is_base_final =
-        holder.certified.awaits_handover && known_reports.count() >= get_quorum(reports.len());
+    let members = Vec::from_iter(reports.iter().filter(|report| !report.is_nonmember));
+    let known_reports = (members.iter()).filter(|report| report.signed_height != UNKNOWN_HEIGHT);
+    let is_base_final = holder.certified.awaits_handover
+        && known_reports.count() >= get_quorum(members.len().max(1));
     // An uncommitted block may conflict with the lost ones, and would end periods with other roots.
     let has_loss = !is_base_final
         && (reports.iter()).any(|report| report.signed_height > holder.certified.height);
     let (base, uncommitted_blocks) = if has_loss {
-        let committed = reports.iter().map(|report| report.committed);
-        (committed.max().unwrap_or_default(), ByteString::default())
+        select_committed_base(reports)
     } else {
         (holder.certified, holder.uncommitted_blocks.clone())
     };

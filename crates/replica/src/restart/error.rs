@@ -29,6 +29,10 @@ pub enum RestartError {
         "expected a base block in epoch {expected}, the latest that is known, got epoch {actual}"
     )]
     OtherEpoch { expected: Epoch, actual: Epoch },
+    #[error(
+        "the base block is in epoch {epoch}, but this operator has only shares from epoch {share_epoch} on, so it could never sign; find a copy of the data from after that resharing"
+    )]
+    ErasedShare { epoch: Epoch, share_epoch: Epoch },
     #[error("an earlier release has drafted the document; draft a new one from new reports")]
     NoActivation,
     #[error("operator {0} is not a member of the committee")]

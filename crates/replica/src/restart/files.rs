@@ -91,6 +91,14 @@ pub struct OperatorReport {
     pub is_vote_log_incomplete: bool,
     pub signed_height: Height,
     pub signed_period: Period,
+    /// The block in `signed-block.public`, which is committed even if `signed_height` is unknown.
+    #[serde(default)]
+    pub recorded_height: Height,
+    #[serde(default)]
+    pub recorded_hash: BlockHash,
+    /// Set for a newcomer and for a removed operator.
+    #[serde(default)]
+    pub is_nonmember: bool,
     pub committed: BlockSummary,
     pub certified: BlockSummary,
     pub time_reset: Option<TimeReset>,

@@ -151,6 +151,9 @@ impl StoppedOperator {
                 .is_none_or(|safety| safety.is_vote_log_incomplete),
             signed_height: signed.height,
             signed_period: signed.period,
+            recorded_height: self.get_signed_height(),
+            recorded_hash: signed.hash,
+            is_nonmember: (self.committee.find_index(self.secrets.identity.id)).is_none(),
             committed: self.chain.committed,
             certified: self.chain.get_last_block(),
             time_reset: self.chain.find_time_reset(now_ms)?,
@@ -183,6 +186,7 @@ impl StoppedOperator {
             if let Some(height) = guard.find_abandoned_final_height(document) {
                 return Err(RestartError::OmittedFinalBlock { height });
             }
+            self.check_shares(document)?;
             self.check_base(file)?;
             self.check_signed_block(document)?;
             self.check_times(document, now_ms)?;
@@ -210,6 +214,20 @@ impl StoppedOperator {
         }
         let (expected, actual) = (self.committee.epoch, document.epoch);
         ((expected == actual).then_some(())).ok_or(RestartError::OtherEpoch { expected, actual })
+    }
+
+    /// An operator erases its share at a switch, so it could never sign after an earlier base.
+    fn check_shares(&self, document: &RestartDocument) -> RestartResult<()> {
+        let epochs = self.secrets.list_share_epochs(&*self.secrets_directory)?;
+        match epochs.into_iter().min() {
+            Some(share_epoch) if share_epoch > document.epoch && !document.is_base_final => {
+                Err(RestartError::ErasedShare {
+                    epoch: document.epoch,
+                    share_epoch,
+                })
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Extends `chain` to the base, which must be certified and no older than this operator's blocks.

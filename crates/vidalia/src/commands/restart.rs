@@ -212,6 +212,7 @@ fn describe_loss(
             .filter(|report| report.signed_height != UNKNOWN_HEIGHT),
     );
     let has_lost_block = (confirmed.iter().map(|report| report.signed_height))
+        .chain(reports.iter().map(|report| report.recorded_height))
         .chain(signed_height)
         .any(|height| height > base_height);
     if lost_height.0 == 0 {
@@ -229,7 +230,7 @@ fn describe_loss(
     );
     let members = confirmed
         .iter()
-        .filter(|report| report.epoch == document.epoch);
+        .filter(|report| report.epoch == document.epoch && !report.is_nonmember);
     let operators = BTreeSet::from_iter(members.map(|report| report.operator));
     if !operators.is_empty() {
         // A quorum signs each acknowledged block, and any set of over a third intersects it.
@@ -364,35 +365,52 @@ mod tests {
 
     use super::*;
 
+    /// Returns a report with the committed height 9 for each of `signed_heights`.
+    fn build_reports(signed_heights: [Height; 4]) -> Vec<OperatorReport> {
+        let block = BlockSummary {
+            height: Height(9),
+            ..BlockSummary::default()
+        };
+        let build_report = |(id, signed_height)| OperatorReport {
+            format_version: FileVersion,
+            registry_id: Default::default(),
+            operator: OperatorId(id),
+            epoch: block.epoch,
+            restart_number: 0,
+            is_vote_log_incomplete: true,
+            signed_height,
+            signed_period: Period(0),
+            recorded_height: Height(0),
+            recorded_hash: Default::default(),
+            is_nonmember: false,
+            committed: block,
+            certified: block,
+            time_reset: None,
+            uncommitted_blocks: Default::default(),
+        };
+        (0..).zip(signed_heights).map(build_report).collect()
+    }
+
+    fn describe_reports(reports: &[OperatorReport]) -> Option<String> {
+        describe_loss(&draft_restart(reports, 0).unwrap().document, reports, None)
+    }
+
+    #[test]
+    fn cite_no_newcomer_as_evidence_that_nothing_is_lost() {
+        let mut reports = build_reports([UNKNOWN_HEIGHT, UNKNOWN_HEIGHT, Height(0), Height(0)]);
+        (reports[2].is_nonmember, reports[3].is_nonmember) = (true, true);
+        let text = describe_reports(&reports).unwrap();
+        assert!(
+            text.starts_with("POSSIBLE LOSS") && !text.contains("is kept"),
+            "{text}"
+        );
+        reports[0].recorded_height = Height(10);
+        assert!(describe_reports(&reports).unwrap().starts_with("LOST"));
+    }
+
     #[test]
     fn state_loss_as_certain_only_if_a_report_has_signed_a_missing_block() {
-        let describe_draft = |signed_heights: [Height; 4]| {
-            let block = BlockSummary {
-                height: Height(9),
-                ..BlockSummary::default()
-            };
-            let reports = Vec::from_iter((0..).zip(signed_heights).map(|(id, signed_height)| {
-                OperatorReport {
-                    format_version: FileVersion,
-                    registry_id: Default::default(),
-                    operator: OperatorId(id),
-                    epoch: block.epoch,
-                    restart_number: 0,
-                    is_vote_log_incomplete: true,
-                    signed_height,
-                    signed_period: Period(0),
-                    committed: block,
-                    certified: block,
-                    time_reset: None,
-                    uncommitted_blocks: Default::default(),
-                }
-            }));
-            describe_loss(
-                &draft_restart(&reports, 0).unwrap().document,
-                &reports,
-                None,
-            )
-        };
+        let describe_draft = |signed_heights| describe_reports(&build_reports(signed_heights));
         let (base, unknown) = (Height(9), UNKNOWN_HEIGHT);
         assert_eq!(describe_draft([base; 4]), None);
         let intact = describe_draft([unknown, unknown, base, Height(8)]).unwrap();

@@ -6,12 +6,14 @@ mod block_proofs;
 mod cancelled_switches;
 mod copied_secrets;
 mod corrupt_files;
+mod erased_shares;
 mod final_bases;
 mod incomplete_copies;
 mod loss_restarts;
 mod lost_blocks;
 mod lost_snapshots;
 mod only_copies;
+mod power_losses;
 mod superseded_restarts;
 mod time_reset_restarts;
 
