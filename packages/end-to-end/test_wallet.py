@@ -8,9 +8,21 @@ import pytest
 from devnet import start_devnet
 from programs import install_npm_package, run_command
 
+SUITES = [
+    "collateral",
+    "day",
+    "deals",
+    "faults",
+    "orders",
+    "outage",
+    "recovery",
+    "tickets",
+    "warehouses",
+]
+
 
 @pytest.mark.skipif("VIDALIA_SKIP_BROWSER" in os.environ, reason="needs Chromium")
-@pytest.mark.parametrize("suite", ["day", "faults", "orders", "outage", "warehouses"])
+@pytest.mark.parametrize("suite", SUITES)
 def test_use_the_wallet(
     artifact_directory: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, suite: str
 ) -> None:

@@ -19,9 +19,11 @@ import {
 
 import { fetchCurrentStanding } from "./current-standing.js";
 import type { ProvedSite } from "./descriptions.js";
+import { addPledgeLock } from "./pledge-locks.js";
 import { getCurrentAgeMs, recordLivePeriod, startStopwatch, updateTimeFloor } from "./time.js";
 import { type Question, describeUncoveredTime, describeUnverifiedAge } from "./verdict.js";
 import {
+  type ProvedRecords,
   type View,
   buildBlockView,
   buildPortfolioView,
@@ -144,6 +146,17 @@ function waitForDetail<T>(detail: Promise<T>): Promise<T | undefined> {
     detail.catch(() => undefined),
     new Promise<undefined>((resolve) => setTimeout(resolve, DETAIL_TIMEOUT_MS)),
   ]);
+}
+
+/** Returns `undefined` unless the operators state the locks, which they do for about a minute. */
+function tryFetchLocks(
+  client: Client,
+  pledgee: number,
+  state: ProvedRecords["state"],
+  file?: ProofFile,
+) {
+  const locks = client.fetchPledgeLocks(pledgee, state);
+  return file ? waitForDetail(locks) : locks.catch(() => undefined);
 }
 
 /** Selects the checkpoint of `proof` if that is current, which saves the wait for the next. */
@@ -278,7 +291,8 @@ async function checkSubject(client: Client, query: Query, file?: ProofFile): Pro
     ? client.verifier.verifyPortfolioProof(file.text, query.owner, { period })
     : await client.fetchPortfolio(query.owner, { period });
   recordIfLive(proof.receipts, period, file);
-  return buildPortfolioView(proof, query);
+  const locks = await tryFetchLocks(client, query.owner, proof.receipts.state, file);
+  return buildPortfolioView(proof, query, locks);
 }
 
 async function checkQuery(client: Client, query: Query, file?: ProofFile): Promise<View> {
@@ -307,9 +321,24 @@ function offerStanding(client: Client, view: View): View {
   return { ...view, fetchStanding };
 }
 
+/** A live proof includes everything before its request, so its age needs no correct clock. */
+async function checkWithAge(client: Client, query: Query, file?: ProofFile): Promise<View> {
+  const getAgeMs = startStopwatch();
+  const view = await checkQuery(client, query, file);
+  const isLive = !file && !query.isPast;
+  return isLive && view.proofTime ? { ...view, proofTime: { ...view.proofTime, getAgeMs } } : view;
+}
+
+async function checkWithLock(client: Client, query: Query, file?: ProofFile): Promise<View> {
+  const view = await checkWithAge(client, query, file);
+  const { pledgee, state, receipts: [receipt] = [] } = view.records ?? {};
+  if (query.subject !== "receipt" || pledgee === undefined || !state || !receipt) return view;
+  return addPledgeLock(view, receipt.id, await tryFetchLocks(client, pledgee, state, file));
+}
+
 export async function checkProof(client: Client, query: Query, file?: ProofFile): Promise<View> {
   try {
-    const view = offerStanding(client, await checkQuery(client, query, file));
+    const view = offerStanding(client, await checkWithLock(client, query, file));
     return file ? { ...view, laterView: fetchCurrentStanding(client, view) } : view;
   } catch (error) {
     const { atMs } = query;

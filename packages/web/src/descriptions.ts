@@ -15,7 +15,7 @@ import {
   getCommodityName,
 } from "vidalia-client";
 
-import { findUnitAmount } from "./quantities.js";
+import { type Grain, findUnitAmount } from "./quantities.js";
 
 export interface Verdict {
   readonly tone: "valid" | "warning" | "invalid" | "neutral" | "pending";
@@ -70,7 +70,10 @@ export function describeFailure(error: unknown): Verdict {
     return { tone: "warning", title: "Check the form", message: detail };
   if (error instanceof VerifyError) {
     const message = FAILURE_MESSAGES[error.code] ?? ALTERED_PROOF;
-    return { tone: "invalid", title: "✗ Not verified", message, detail };
+    // The verifier compares the holder only in an authentic proof.
+    return error.code === "wrong_holder"
+      ? { tone: "warning", title: "This is not the expected holder", message, detail }
+      : { tone: "invalid", title: "✗ Not verified", message, detail };
   }
   const message =
     error instanceof UnavailableError
@@ -202,6 +205,10 @@ export function listTerms(terms: Pick<Terms, "text">): Row[] {
     // A warehouse can write any bytes.
   }
   return [["text", text]];
+}
+
+export function getGrain(record: Grain, terms: Pick<Terms, "text">): Grain {
+  return { ...record, issuedUnit: new Map(listTerms(terms)).get("unit") };
 }
 
 /** Returns the number that the warehouse gave the receipt. */

@@ -1,6 +1,11 @@
 /** The form: it verifies a selected proof file, or else fetches a proof. */
 
-import { type Client, MAX_LARGE_DOCUMENT_BYTES, UnavailableError } from "vidalia-client";
+import {
+  type Client,
+  type Holding,
+  MAX_LARGE_DOCUMENT_BYTES,
+  UnavailableError,
+} from "vidalia-client";
 
 import {
   type ProofFile,
@@ -10,7 +15,7 @@ import {
   isBlockQuery,
   parseProofFile,
 } from "./checks.js";
-import { FormError, type Verdict, describeFailure } from "./descriptions.js";
+import { FormError, type Verdict, describeFailure, getReceiptNumber } from "./descriptions.js";
 import { diagnoseOutage } from "./diagnosis.js";
 import { getElement, getInput, readFile, setText, watchFileInput } from "./dom.js";
 import { findNumberedReceipt } from "./number-search.js";
@@ -61,8 +66,8 @@ function delay(durationMs: number): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, durationMs));
 }
 
-/** `foundId` stands in for an empty registry id. */
-function readForm(foundId?: bigint): Query {
+/** `found` is the only receipt with the entered number, and stands in for an empty registry id. */
+function readForm(found?: Holding): Query {
   const subject = getInput("subject").value;
   if (subject === "request")
     return {
@@ -79,14 +84,16 @@ function readForm(foundId?: bigint): Query {
       owner: readRequiredField("owner", parseTypedAccount, "account"),
     };
   const receipt =
-    foundId ?? readRequiredField("receipt", parseRegistryId, "registry id of the receipt");
+    found?.receipt.id ??
+    readRequiredField("receipt", parseRegistryId, "registry id of the receipt");
   const [holder, atMs] = [readField("holder", parseTypedAccount), readTimeMs()];
   return {
     subject: "receipt",
     expectation: { receipt, period, ...(holder !== undefined && { holder }) },
     needsHistory: getInput("history").checked || atMs !== undefined,
     account: readField("pledgee", parseTypedAccount),
-    receiptNumber: readField("receipt-number", String),
+    receiptNumber: found ? getReceiptNumber(found.terms) : readField("receipt-number", String),
+    site: readField("site", parseInteger),
     hasHolder: holder !== undefined,
     isPast,
     atMs,
@@ -145,9 +152,10 @@ function rememberAccounts(groupKey: string): void {
 }
 
 function describeUnsupportedFile(kind: string): Verdict {
+  const isPinned = getElement("forget-registry").hidden;
   const advice =
     kind === REGISTRY_KIND
-      ? "This page already has a registry. To use another, press “Forget this registry” at the top, or use a page that was built for it."
+      ? `This page already has a registry. To use another, ${isPinned ? "" : "press “Forget this registry” at the top, or "}use a page that was built for it.`
       : "This page checks proofs of receipts, titles, portfolios and requests; use the wallet, the command line or a client library for other files.";
   return {
     tone: "neutral",
@@ -205,8 +213,8 @@ export class VerificationForm {
     getElement("remove-file").hidden = !content;
   }
 
-  /** Returns the id of the warehouse's number, if the user has entered only that. */
-  async #searchNumber(): Promise<bigint | undefined> {
+  /** Returns the receipt with the warehouse's number, if the user has entered only that. */
+  async #searchNumber(): Promise<Holding | undefined> {
     const [hasId, number] = [readField("receipt", Boolean), readField("receipt-number", String)];
     if (this.#file || getInput("subject").value !== "receipt" || hasId || !number) return undefined;
     return findNumberedReceipt(this.client, number, readField("site", parseInteger));

@@ -1,6 +1,6 @@
-/** Finds the registry id of a warehouse's receipt number. */
+/** Finds the receipt with a warehouse's receipt number. */
 
-import type { Client } from "vidalia-client";
+import type { Client, Holding } from "vidalia-client";
 
 import { FormError } from "./descriptions.js";
 import { findIssuedReceipts } from "./receipt-numbers.js";
@@ -10,7 +10,7 @@ export async function findNumberedReceipt(
   client: Client,
   number: string,
   site: bigint | undefined,
-): Promise<bigint> {
+): Promise<Holding> {
   const { state } = (await client.fetchBlockProof([])).proof;
   if (site === undefined && state.sites.size > 1n) {
     throw new FormError(
@@ -19,12 +19,11 @@ export async function findNumberedReceipt(
   }
   const id = Number(site ?? 0);
   if (id >= state.sites.size) throw new FormError(`The registry has no site ${id}.`);
-  const ids = (await findIssuedReceipts(client, id, number, state)).holdings.map(
-    ({ receipt }) => receipt.id,
-  );
+  const { holdings } = await findIssuedReceipts(client, id, number, state);
+  const ids = holdings.map(({ receipt }) => receipt.id);
   if (ids.length > 1)
     throw new FormError(`Registry ids ${ids.join(", ")} all have this number. Enter one of them.`);
-  if (ids[0] !== undefined) return ids[0];
+  if (holdings[0]) return holdings[0];
   throw new FormError(
     `The operators know no receipt number ${number} at site ${id}. That is not proved.`,
   );

@@ -86,11 +86,13 @@ export function listTotals(grains: readonly Grain[]) {
       const selected = grains.filter((grain) => grain.commodity === commodity);
       const mass = selected.reduce((sum, grain) => sum + getMass(grain), 0n);
       const weightUnit = selected.every(({ unit }) => unit === "centipound") ? "lb" : "kg";
+      const hasOtherBushel = selected.some((grain) => selectDisplayUnit(grain).startsWith("bu ("));
+      const bushel = hasOtherBushel ? `bu (${POUNDS_PER_BUSHEL[commodity]} lb)` : "bu";
       return {
         commodity,
         name: getCommodityName(commodity),
         weight: formatMass(mass, weightUnit, commodity),
-        bushels: findUnitAmount("bu", commodity) && formatMass(mass, "bu", commodity),
+        bushels: findUnitAmount("bu", commodity) && formatMass(mass, bushel, commodity),
       };
     });
 }

@@ -16,6 +16,10 @@ import { getReceiptNumber } from "./descriptions.js";
 
 /** An operator lists at most this many serials. */
 const MAX_MATCH_COUNT = 64;
+/** Words that may precede a number without being a part of it. */
+const NUMBER_WORDS = ["no", "nr", "num", "number"];
+
+export const INVISIBLE_PATTERN = /[\p{Default_Ignorable_Code_Point}\u2800]/gu;
 
 /** A footnote mark such as `¹` is no digit, and keeps its form. */
 function normalizeKeyword(text: string): string {
@@ -53,6 +57,22 @@ export function computeNumberFingerprint(text: string): bigint {
   );
 }
 
+/** Returns the form that the spellings of a number share, as `build_similarity_key` does. */
+export function buildSimilarityKey(text: string): string {
+  const key = buildUngroupedKey(text.replace(INVISIBLE_PATTERN, ""));
+  const tokens: string[] = key.match(/\d+|(?:(?!\d)[\p{Alphabetic}\p{N}])+/gu) ?? [];
+  const hasNumberWord = tokens.length > 1 && NUMBER_WORDS.includes(tokens[0] ?? "");
+  return tokens
+    .slice(Number(hasNumberWord))
+    .map((token) => (/^\d/.test(token) ? `(${token.replace(/^0+/, "")})` : token))
+    .join("");
+}
+
+/** Returns the value under which operators index the numbers that resemble `text`. */
+export function computeSimilarityHash(text: string): number {
+  return new DataView(sha256(utf8ToBytes(buildSimilarityKey(text))).buffer).getUint32(0, true);
+}
+
 function parseIntegers(value: unknown): bigint[] {
   if (Array.isArray(value) && value.every((item) => typeof item === "bigint")) return value;
   throw new TypeError("expected a list of integers");
@@ -71,19 +91,34 @@ async function fetchIssuedId(client: Client, site: number, serial: bigint, perio
   );
 }
 
+async function fetchMatches(client: Client, site: number, number: string, termsCount: bigint) {
+  const query = `fingerprint=${computeNumberFingerprint(number)}&terms_count=${termsCount}`;
+  const path = `/v1/sites/${site}/numbers?${query}`;
+  const similarityPath = `${path}&similarity_hash=${computeSimilarityHash(number)}`;
+  return client.fetchAgreedJson(similarityPath, parseMatches).catch((error: unknown) => {
+    // Operators of release 0.3.0 refuse `similarity_hash`.
+    if (!(error instanceof RefusedError) || error.code !== "malformed_request") throw error;
+    return client.fetchAgreedJson(path, parseMatches);
+  });
+}
+
 /**
  * Returns the receipts that `site` has issued with `number` in `state`, whatever its thousands
- * separators, and the next serial there. That no other has it is signed by an honest member.
+ * separators, those with a similar number, and the next serial there. That no other has it is
+ * signed by an honest member.
  */
 export async function findIssuedReceipts(
   client: Client,
   site: number,
   number: string,
   state: BlockProof["state"],
-): Promise<{ holdings: Holding[]; nextSerial: bigint }> {
-  const query = `fingerprint=${computeNumberFingerprint(number)}&terms_count=${state.terms.size}`;
-  const path = `/v1/sites/${site}/numbers?${query}`;
-  const { serials, nextSerial, generatedCount } = await client.fetchAgreedJson(path, parseMatches);
+): Promise<{ holdings: Holding[]; similarHoldings: Holding[]; nextSerial: bigint }> {
+  const { serials, nextSerial, generatedCount } = await fetchMatches(
+    client,
+    site,
+    number,
+    state.terms.size,
+  );
   if (serials.length >= MAX_MATCH_COUNT)
     throw new RefusedError("too_large", `${MAX_MATCH_COUNT} or more receipts have this number`);
   const period = getPeriod(state.timestamp_ms);
@@ -93,9 +128,12 @@ export async function findIssuedReceipts(
   // The index leaves out the generated receipts of a test registry.
   const generatedId = /^t-(\d{8})$/.exec(buildNumberKey(number))?.[1];
   if (generatedId && BigInt(generatedId) < generatedCount) lists.push([BigInt(generatedId)]);
-  if (lists.length === 0) return { holdings: [], nextSerial };
+  if (lists.length === 0) return { holdings: [], similarHoldings: [], nextSerial };
   const { proof } = await client.fetchBlockProof(lists.flat());
-  const hasNumber = ({ terms }: Holding) =>
-    buildUngroupedKey(getReceiptNumber(terms) ?? "") === buildUngroupedKey(number);
-  return { holdings: listHoldings(proof).filter(hasNumber), nextSerial };
+  const selectHoldings = (buildKey: (text: string) => string) =>
+    listHoldings(proof).filter(
+      ({ terms }) => buildKey(getReceiptNumber(terms) ?? "") === buildKey(number),
+    );
+  const holdings = selectHoldings(buildUngroupedKey);
+  return { holdings, similarHoldings: selectHoldings(buildSimilarityKey), nextSerial };
 }

@@ -2,6 +2,8 @@
 
 import { parseAccountId } from "vidalia-client";
 
+const MAX_REGISTRY_ID = 0xffffffffn;
+
 /** Parses an integer, whose thousands may have one kind of separator. */
 export function parseInteger(input: string): bigint {
   const text = input.normalize("NFKC").replaceAll("\u2019", "'");
@@ -17,7 +19,9 @@ export function parseRegistryId(input: string): bigint {
       "this looks like the warehouse’s receipt number, which has its own field; a registry id has only digits, without leading zeros",
     );
   }
-  return parseInteger(text);
+  const id = parseInteger(text);
+  if (id > MAX_REGISTRY_ID) throw new RangeError("no registry id is this large");
+  return id;
 }
 
 /** Parses `42` or `ACC-42-69`, with spaces or any kind of dash between the parts. */

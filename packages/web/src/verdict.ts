@@ -19,13 +19,15 @@ import {
   formatTime,
   getReceiptNumber,
 } from "./descriptions.js";
-import { buildNumberKey } from "./receipt-numbers.js";
+import { buildNumberKey, buildSimilarityKey } from "./receipt-numbers.js";
 
 export interface Question {
   /** The user's own account. */
   readonly account?: number;
   /** The number on the warehouse's document. */
   readonly receiptNumber?: string;
+  /** The site of that warehouse. */
+  readonly site?: bigint;
   /** Whether the proof was required to show a certain holder. */
   readonly hasHolder?: boolean;
   /** Whether the proof is of a past period or a saved block proof, and so no statement about now. */
@@ -113,6 +115,24 @@ function describeForeignInterest(
   return { tone: "neutral", message: "You cannot sell it until the pledgee releases it." };
 }
 
+/** Returns the warning if `record` has another number or site than the user has entered. */
+function findMismatch(
+  { receipt, terms }: ProvedReceipt,
+  { receiptNumber, site }: Question,
+): [title: string, advice: string] | undefined {
+  const number = getReceiptNumber(terms) ?? "";
+  if (receiptNumber !== undefined && buildNumberKey(receiptNumber) !== buildNumberKey(number)) {
+    return buildSimilarityKey(receiptNumber) === buildSimilarityKey(number)
+      ? [
+          `This receipt’s number is not spelled ${receiptNumber}`,
+          "A warehouse can have receipts with both spellings. Compare it with the document.",
+        ]
+      : [`This is not receipt number ${receiptNumber}`, "Ask the holder for its registry id."];
+  }
+  if (site === undefined || site === BigInt(receipt.site)) return undefined;
+  return [`This is not a receipt of site ${site}`, "Each warehouse has its own receipt numbers."];
+}
+
 /** `changes` is the verified history of `record`, if the proof has it. */
 export function describeProof(
   record: ProvedReceipt,
@@ -124,7 +144,6 @@ export function describeProof(
   const { receipt, site } = record;
   const { status, holder } = receipt;
   const { account, receiptNumber } = question;
-  const number = getReceiptNumber(record.terms);
   const lacksHistory = question.needsHistory && !changes;
   const identity =
     describeIdentity(record, changes) + (lacksHistory ? " This proof has no history." : "");
@@ -134,15 +153,8 @@ export function describeProof(
     message: `${identity} ${advice}`,
   });
   const pledge = describePledge(receipt, account);
-  if (
-    receiptNumber !== undefined &&
-    buildNumberKey(receiptNumber) !== buildNumberKey(number ?? "")
-  ) {
-    return warn(
-      `This is not receipt number ${receiptNumber}`,
-      "Ask the holder for its registry id.",
-    );
-  }
+  const mismatch = findMismatch(record, question);
+  if (mismatch) return warn(...mismatch);
   if (status !== "active") {
     return warn(
       `This receipt was ${holder === LEDGER_ACCOUNT ? "voided by the registrar" : status}`,

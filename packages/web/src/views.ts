@@ -6,7 +6,9 @@ import {
   type Change,
   type Holding,
   LEDGER_ACCOUNT,
+  type PledgeLocks,
   type PortfolioProof,
+  type Receipt,
   type ReceiptProof,
   type RequestProof,
   type Title,
@@ -26,6 +28,7 @@ import {
   formatIssuedQuantity,
   formatExactTime,
   formatTime,
+  getGrain,
   getPeriodEnd,
   getReceiptNumber,
   listFacts,
@@ -51,6 +54,14 @@ export interface Download {
   readonly note?: string;
 }
 
+/** The receipts of a view, in the state that proves them. */
+export interface ProvedRecords {
+  readonly receipts: readonly Receipt[];
+  readonly state: BlockProof["state"];
+  /** The account whose locks of these receipts affect the verdict. */
+  readonly pledgee?: number;
+}
+
 export interface View {
   /** `ageMs` is the time since `proofTime`. */
   readonly describeVerdict: (ageMs: number) => Verdict;
@@ -63,6 +74,8 @@ export interface View {
   readonly download: Download;
   /** The receipts whose warehouses' standing the proof includes. */
   readonly holdings?: readonly Holding[];
+  /** Absent if the view is of a request or of a time that the user has chosen. */
+  readonly records?: ProvedRecords;
   /** The verified history, if the proof has one. */
   readonly title?: Title;
   /** Replaces this view, once the registry has answered a further question. */
@@ -79,6 +92,12 @@ const NO_STANDING_NOTE =
 function getCheckpointTime(period: bigint, { isPast }: Question): ProofTime {
   const getAgeMs = () => getCurrentAgeMs(period);
   return { time: getPeriodEnd(period), row: ["Period", String(period)], getAgeMs, isPast };
+}
+
+function buildRecords(receipt: Receipt, { state }: Pick<BlockProof, "state">): ProvedRecords {
+  const { status, pledgee } = receipt;
+  const isPledged = status === "active" && pledgee !== null && pledgee !== LEDGER_ACCOUNT;
+  return { receipts: [receipt], state, pledgee: isPledged ? pledgee : undefined };
 }
 
 export function buildReceiptDownload(proof: ReceiptProof | BatchProof, receipt: bigint): Download {
@@ -101,6 +120,7 @@ export function buildBlockView(
     proofTime: { time, row: ["Block", String(height)], getAgeMs, isPast },
     facts: listFacts(holding, isPast ? time : undefined),
     holdings: [holding],
+    records: buildRecords(holding.receipt, proof),
     terms: listTerms(holding.terms),
     download: {
       proof,
@@ -127,6 +147,7 @@ export function buildReceiptView(
     proofTime: getCheckpointTime(period, question),
     facts: listFacts(shown, "pages" in proof ? getPeriodEnd(period) : undefined),
     holdings: "pages" in proof ? [record as Holding] : [],
+    records: question.atMs === undefined ? buildRecords(record.receipt, proof) : undefined,
     terms: listTerms(record.terms),
     download: buildReceiptDownload(proof, record.receipt.id),
   };
@@ -222,7 +243,7 @@ export function buildRequestView(proof: RequestProof): View {
 }
 
 function formatTotals(holdings: Holding[]): string {
-  const texts = listTotals(holdings.map(({ receipt }) => receipt)).map(
+  const texts = listTotals(holdings.map(({ receipt, terms }) => getGrain(receipt, terms))).map(
     ({ name, bushels, weight }) =>
       bushels ? `${name} ${bushels} (${weight})` : `${name} ${weight}`,
   );
@@ -231,12 +252,23 @@ function formatTotals(holdings: Holding[]): string {
     : `${holdings.length.toLocaleString("en-US")}: ${texts.join("; ")}`;
 }
 
-export function buildPortfolioView(proof: PortfolioProof, question: Question): View {
+/** `locks` are those of the portfolio's account, if the operators have stated them. */
+export function buildPortfolioView(
+  proof: PortfolioProof,
+  question: Question,
+  locks?: PledgeLocks,
+): View {
   const [holdings, { period }] = [listHoldings(proof), proof.receipts.checkpoint];
   const account = formatAccountId(proof.account);
   const held = holdings.filter(({ receipt }) => receipt.holder === proof.account);
   const suspended = holdings.filter(({ site }) => !site.limits.is_active);
   const isPledgee = ({ receipt }: Holding) => Number(receipt.pledgee === proof.account);
+  const locked = holdings.filter(({ receipt }) => locks?.has(receipt.id));
+  const hasUnverifiedLocks = !locks && holdings.some(isPledgee);
+  const lockRows: Row[] =
+    hasUnverifiedLocks || locked.length > 0
+      ? [["Pledges locked for deals", locks ? formatTotals(locked) : "Not verified"]]
+      : [];
   const collateralFirst = holdings.toSorted((left, right) => isPledgee(right) - isPledgee(left));
   const rows = collateralFirst.map(({ receipt, terms, site }) => [
     String(receipt.id),
@@ -244,12 +276,17 @@ export function buildPortfolioView(proof: PortfolioProof, question: Question): V
     site.limits.is_active ? site.name : `${site.name} (suspended)`,
     `${formatIssuedQuantity(receipt, terms)} of ${getCommodityName(receipt.commodity)}`,
     formatAccountId(receipt.holder),
-    formatAccount(receipt.pledgee),
+    formatAccount(receipt.pledgee) + (locks?.has(receipt.id) ? " (locked for a deal)" : ""),
   ]);
   const message = `These are all active receipts that ${account} holds or has in pledge.`;
-  const title = `Complete portfolio of ${account}${suspended.length === 0 ? "" : ", in part at suspended warehouses"}`;
+  const caveats = [
+    suspended.length > 0 && ", in part at suspended warehouses",
+    locked.length > 0 && ", with pledges that are locked for deals",
+    hasUnverifiedLocks && ", whose locks are not verified",
+  ].filter(Boolean);
+  const title = `Complete portfolio of ${account}${caveats.join("")}`;
   const verdict: Verdict =
-    suspended.length === 0
+    caveats.length === 0
       ? { tone: "valid", title: `✓ ${title}`, message }
       : { tone: "warning", title, message };
   return {
@@ -267,11 +304,19 @@ export function buildPortfolioView(proof: PortfolioProof, question: Question): V
       ],
       [
         "Collateral pledged to this account",
-        formatTotals(holdings.filter((holding) => !findCollateralError(holding, proof.account))),
+        formatTotals(
+          holdings.filter((holding) => !findCollateralError(holding, proof.account, locks)),
+        ),
       ],
+      ...lockRows,
       ["Receipts at suspended warehouses", formatTotals(suspended)],
     ],
     holdings,
+    records: {
+      receipts: holdings.map(({ receipt }) => receipt),
+      state: proof.receipts.state,
+      pledgee: proof.account,
+    },
     table: [["Registry id", "Number", "Warehouse", "Grain", "Holder", "Pledgee"], ...rows],
     download: { proof, fileName: `portfolio-${proof.account}-period-${period}` },
   };

@@ -52,6 +52,34 @@ test("show every column of a table without scrolling sideways", async (context) 
   }
 });
 
+test("break no quantity inside a number", async (context) => {
+  const { page } = await openPage(context);
+  await verifyFile(page, getDocument("portfolio").text, { subject: "portfolio", owner: "7" });
+  await page.setViewportSize({ width: 1_280, height: 720 });
+  const texts = [
+    "79999998",
+    "T-2026-000017",
+    "Prairie Farmers Cooperative Elevator, North Yard",
+    "25401.2 kg of sunflower",
+    "ACC-100042-69",
+    "ACC-100007-77",
+  ];
+  const lineCount = await page.locator("#table tbody").evaluate((body, cellTexts) => {
+    for (const cell of body.querySelectorAll("td"))
+      cell.textContent = cellTexts[cell.cellIndex] ?? "";
+    const [text, range] = [
+      body.querySelector("[data-label=Grain]")?.firstChild ?? body,
+      new Range(),
+    ];
+    range.setStart(text, 0);
+    range.setEnd(text, "25401.2".length);
+    return range.getClientRects().length;
+  }, texts);
+  const area = page.locator("#table-area");
+  const hiddenWidth = await area.evaluate((item) => item.scrollWidth - item.clientWidth);
+  assert.deepEqual([lineCount, hiddenWidth], [1, 0]);
+});
+
 test("show the fields of the selected subject after Back", async (context) => {
   const { page } = await openPage(context);
   await fillForm(page, { subject: "portfolio", owner: "7" });

@@ -230,3 +230,24 @@ test("show no file as current without the operators' time", async (context) => {
   assert.equal(Holder, "ACC-42-69");
   assert.match(`${tone} ${verdict}`, /^warning Pledged to you, but its age is not verified/);
 });
+
+test("compare the site and the holder of an authentic proof", async (context) => {
+  const { page } = await openPage(context);
+  const fields = { receipt: "2", pledgee: "7" };
+  for (const [conditions, expected] of [
+    [{ site: "1" }, /^valid /],
+    [{ site: "0" }, /^warning This is not a receipt of site 0/],
+    [{ site: "", holder: "7" }, /^warning This is not the expected holder/],
+    [{ receipt: "9".repeat(19) }, /^warning .*no registry id is this large/s],
+  ] as const) {
+    const { tone, verdict } = await verifyFile(page, PROOF, { ...fields, ...conditions });
+    assert.match(`${tone} ${verdict}`, expected);
+  }
+});
+
+test("claim no checkpoint during an outage, and name no hidden button", async (context) => {
+  const { page, registry } = await openPage(context, { behaviors: [() => null] });
+  assert.notEqual(await page.locator("#checkpoint-tag").innerText(), "Verified here");
+  const { verdict = "" } = await verifyFile(page, JSON.stringify(registry), {});
+  assert.match(verdict, /To use another, use a page/);
+});

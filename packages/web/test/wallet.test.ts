@@ -26,6 +26,7 @@ import {
 import { buildNumberKey, computeNumberFingerprint } from "../src/receipt-numbers.js";
 import { DealRejection, computeEffects } from "../src/wallet/deal-effects.js";
 import * as keys from "../src/wallet/keys.js";
+import { formatLedgerTime } from "../src/wallet/wording.js";
 
 const VECTORS = JSON.parse(
   readFileSync(new URL("../../vectors/deals.json", import.meta.url), "utf8"),
@@ -91,6 +92,19 @@ test("normalize receipt numbers as the operators' index does", () => {
       expected,
       text,
     );
+});
+
+test("name the bushel of a total that includes other bushels", () => {
+  const oats = { quantity: 3_400_000n, unit: "centipound", commodity: 4 } as const;
+  assert.equal(
+    listTotals([{ ...oats, issuedUnit: "bu (34 lb)" }])[0]?.bushels,
+    "1,062.5 bu (32 lb)",
+  );
+  assert.equal(listTotals([oats])[0]?.bushels, "1,062.5 bu");
+});
+
+test("describe a time past the range of a date", () => {
+  assert.equal(formatLedgerTime(2n ** 63n), "a date in the far future");
 });
 
 test("derive a fixed key from a recovery code, and detect each wrong character", () => {

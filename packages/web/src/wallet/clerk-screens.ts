@@ -1,6 +1,6 @@
 /** A clerk opens accounts and issues scale tickets with a delegate's key. */
 
-import { formatAccountId, getCommodityName } from "vidalia-client";
+import { type Holding, formatAccountId, getCommodityName } from "vidalia-client";
 
 import { createElement } from "../dom.js";
 import { formatGrain, formatWeight, groupDigits, parseDecimal } from "../quantities.js";
@@ -8,20 +8,24 @@ import { findIssuedReceipts } from "../receipt-numbers.js";
 import { findEnrolledAccount } from "./enrolments.js";
 import { type BoundWallet, type Wallet, recordRequest, resolveRequest } from "./journal.js";
 import { type Enrolment, parseEnrolmentCode } from "./keys.js";
+import type { Ledger } from "./ledger.js";
 import { createQrCode } from "./qr-codes.js";
 import {
   createAccountCard,
   createProofNote,
   createReceiptCard,
+  createRequestRow,
+  openRequest,
   submitIntent,
 } from "./request-screens.js";
 import { createAccountInput, createInputScanner } from "./setup-screens.js";
-import type { Identity } from "./store.js";
+import type { Identity, RequestEntry } from "./store.js";
 import {
   type Ticket,
   buildIssue,
   getTicketGrain,
   listDifferences,
+  parseTicketDate,
   parseTicketText,
 } from "./tickets.js";
 import * as ui from "./ui.js";
@@ -38,15 +42,25 @@ const UNITS = { bu: "bushels", lb: "pounds", cwt: "hundredweight", kg: "kilogram
 /** The time zone in which each day starts first is this far ahead of UTC. */
 const MAX_ZONE_OFFSET_MS = 14 * 3_600_000;
 
+/** Returns why the delegate `key` cannot sign for the `proved` account. */
+function findDelegateProblem(proved: Awaited<ReturnType<Ledger["proveAccount"]>>, key: string) {
+  const { delegate } =
+    proved.authority?.delegates.find((entry) => entry.delegate.key === key) ?? {};
+  if (!delegate)
+    return "The manager has not added this key to that account yet, or has removed it.";
+  if ((delegate.expires_at_ms ?? Infinity) <= proved.state.timestamp_ms)
+    return "This key has expired. Ask the manager to add it again.";
+  return delegate.approvals > 1
+    ? "This key needs a second approval, which only the command line can give."
+    : undefined;
+}
+
 async function bindWarehouse({ ledger, store }: Wallet, identity: Identity, account: number) {
   const proved = await ledger.proveAccount(account);
   const site = await ledger.findWarehouseSite(account, proved);
   if (!site) throw new RangeError(`${formatAccountId(account)} is not the account of a warehouse.`);
-  const { delegate } =
-    proved.authority?.delegates.find((entry) => entry.delegate.key === identity.publicKey) ?? {};
-  if (!delegate) throw new Error("The manager has not added this key to that account yet.");
-  if (delegate.approvals > 1)
-    throw new Error("This key needs a second approval, which only the command line can give.");
+  const problem = findDelegateProblem(proved, identity.publicKey);
+  if (problem) throw new Error(problem);
   await store.writeIdentity(
     { ...identity, account, site: { id: site.id, name: site.name } },
     identity,
@@ -78,13 +92,21 @@ export function showClerkSetup(wallet: Wallet, identity: Identity): void {
   );
 }
 
-export function showClerkHome({ identity }: BoundWallet): void {
+export function showClerkHome({ identity, ledger, signer }: BoundWallet): void {
+  const checkKey = async () => {
+    const problem = findDelegateProblem(
+      await ledger.proveAccount(signer.account),
+      signer.publicKey,
+    );
+    return [problem && ui.createBanner("warning", "This device cannot sign", problem)];
+  };
   ui.showScreen(
     identity.site?.name ?? "",
     undefined,
     ui.createLink("ticket", "button", "Issue a scale ticket"),
     ui.createLink("enrol", "button", "Open an account"),
     ui.createLink("activity", "button secondary", "Activity"),
+    ui.createLoader("Checking this device’s key…", checkKey),
     ui.createDetails(
       "This device",
       ui.createCopyField("Delegate key", identity.publicKey),
@@ -145,17 +167,28 @@ export function showAccountOpening(wallet: BoundWallet, code: string): void {
   );
 }
 
-/** Returns the site's next serial, or shows the receipts that already have the number of `ticket`. */
-async function checkTicket(wallet: BoundWallet, ticket: Ticket) {
+/** The receipts that a ticket may repeat. */
+interface Repetition {
+  readonly title: string;
+  readonly content: ui.Content[];
+  /** Present if the numbers are only similar, so that the clerk decides. */
+  readonly similarIds?: bigint[];
+}
+
+/**
+ * Returns the issue of `ticket` with the site's next serial, or the receipts that have its number.
+ * The clerk has confirmed that the receipts `distinctIds` are of other tickets.
+ */
+async function checkTicket(wallet: BoundWallet, ticket: Ticket, distinctIds: readonly bigint[]) {
   const [{ ledger }, site] = [wallet, wallet.identity.site?.id ?? 0];
   const { state } = await ledger.proveState();
-  const { holdings, nextSerial } = await findIssuedReceipts(
-    ledger.client,
-    site,
-    ticket.number,
-    state,
-  );
-  const [issued] = holdings;
+  const found = await findIssuedReceipts(ledger.client, site, ticket.number, state);
+  const createContent = (banner: HTMLElement, holdings: Holding[]) => [
+    banner,
+    ...holdings.map((holding) => createReceiptCard(holding, wallet)),
+    createProofNote(state),
+  ];
+  const [issued] = found.holdings;
   if (issued) {
     const differences = listDifferences(ticket, issued).join(", ");
     const banner = differences
@@ -165,9 +198,17 @@ async function checkTicket(wallet: BoundWallet, ticket: Ticket) {
           `Nothing was issued now. It differs in: ${differences}. Use a new number only for other grain.`,
         )
       : ui.createBanner("neutral", "This ticket was already issued", "It was not issued again.");
-    const cards = holdings.map((holding) => createReceiptCard(holding, wallet));
-    ui.showOverlay("Repeated ticket", "Back to the form", banner, ...cards, createProofNote(state));
-    return undefined;
+    return { title: "Repeated ticket", content: createContent(banner, found.holdings) };
+  }
+  const similarIds = found.similarHoldings.map(({ receipt }) => receipt.id);
+  if (similarIds.some((id) => !distinctIds.includes(id))) {
+    const banner = ui.createBanner(
+      "warning",
+      "This number was issued in another spelling",
+      "Nothing was issued now. Continue only if your ticket is for other grain than this.",
+    );
+    const content = createContent(banner, found.similarHoldings);
+    return { title: "Is this the same ticket?", content, similarIds };
   }
   if (ticket.holder >= state.accounts.size)
     throw new RangeError("The registry has no such account.");
@@ -175,29 +216,63 @@ async function checkTicket(wallet: BoundWallet, ticket: Ticket) {
     .toISOString()
     .slice(0, 10);
   if (ticket.date > today) throw new RangeError("The date is in the future.");
-  return { operations: [buildIssue(ticket, site, nextSerial)], reviewedAtMs: state.timestamp_ms };
+  const operations = [buildIssue(ticket, site, found.nextSerial)];
+  return { operations, reviewedAtMs: state.timestamp_ms };
+}
+
+function showRepetition(wallet: BoundWallet, ticket: Ticket, repetition: Repetition): void {
+  const { title, content, similarIds } = repetition;
+  const question =
+    similarIds &&
+    ui.createConfirmation("It is another ticket", () => reviewTicket(wallet, ticket, similarIds));
+  ui.showOverlay(title, "Back to the form", ...content, question);
 }
 
 /** Signs another request only after a proved `wrong_serial`, and after a new search for the number. */
-async function issueTicket(wallet: BoundWallet, ticket: Ticket, summary: string): Promise<void> {
+async function issueTicket(
+  wallet: BoundWallet,
+  ticket: Ticket,
+  summary: string,
+  distinctIds: readonly bigint[],
+): Promise<RequestEntry | Repetition> {
   for (let attempt = 1; ; attempt++) {
-    const planned = await checkTicket(wallet, ticket);
-    if (!planned) return;
+    const planned = await checkTicket(wallet, ticket, distinctIds);
+    if (!planned.operations) return planned;
     const entry = await resolveRequest(
       wallet,
       await recordRequest(wallet, { ...planned, summary }),
     );
-    if (entry.acknowledgment?.result.outcome !== "wrong_serial" || attempt === MAX_ISSUE_ATTEMPTS) {
-      ui.openRoute(`request/${entry.sequence}`);
-      return;
-    }
+    if (entry.acknowledgment?.result.outcome !== "wrong_serial" || attempt === MAX_ISSUE_ATTEMPTS)
+      return entry;
   }
 }
 
-async function reviewTicket(wallet: BoundWallet, ticket: Ticket): Promise<void> {
-  const grain = getTicketGrain(ticket);
-  if (!(await checkTicket(wallet, ticket))) return;
+/** If the clerk has left the review meanwhile, the result is a notice, so that his next form stays. */
+async function confirmTicket(...parameters: Parameters<typeof issueTicket>): Promise<void> {
+  const [[wallet, ticket, summary], screen] = [parameters, ui.getScreen()];
+  try {
+    const result = await issueTicket(...parameters);
+    if ("sequence" in result) {
+      if (screen.isConnected) openRequest(result);
+      else ui.showNotice(createRequestRow(result));
+    } else if (screen.isConnected) showRepetition(wallet, ticket, result);
+    else ui.showNotice(ui.createStrong(summary), ...result.content);
+  } catch (error) {
+    if (screen.isConnected) throw error;
+    ui.showNotice(ui.createStrong(summary), ui.createErrorBanner(error));
+  }
+}
+
+async function reviewTicket(wallet: BoundWallet, ticket: Ticket, distinctIds: bigint[] = []) {
+  const [grain, screen] = [getTicketGrain(ticket), ui.getScreen()];
+  const planned = await checkTicket(wallet, ticket, distinctIds);
+  if (!screen.isConnected) return;
+  if (!planned.operations) {
+    showRepetition(wallet, ticket, planned);
+    return;
+  }
   const object = `${formatGrain(grain)} to ${formatAccountId(ticket.holder)}`;
+  const summary = `Issue of ${object}, ticket ${ticket.number}`;
   ui.showReview(
     `Issue ${object}?`,
     ui.createCard(
@@ -210,11 +285,13 @@ async function reviewTicket(wallet: BoundWallet, ticket: Ticket): Promise<void> 
       ]),
     ),
     ui.createBanner("warning", "Before you confirm", "A receipt is public, and cannot be edited."),
-    ui.createConfirmation("Confirm", () => issueTicket(wallet, ticket, `Issue of ${object}`)),
+    ui.createConfirmation("Confirm", () => confirmTicket(wallet, ticket, summary, distinctIds)),
   );
 }
 
-export function showTicketForm(wallet: BoundWallet): void {
+export async function showTicketForm(wallet: BoundWallet): Promise<void> {
+  // A reload just after a confirmation returns to this form.
+  const [lastRequest] = await wallet.store.listRequests(1);
   const [number, holder, grade] = [ui.createInput(), createAccountInput(), ui.createInput()];
   const commodity = ui.createSelect(COMMODITIES.map((id) => [String(id), getCommodityName(id)]));
   const [amount, unit] = [
@@ -223,7 +300,6 @@ export function showTicketForm(wallet: BoundWallet): void {
   ];
   const date = ui.createInput({ type: "date", value: new Date().toLocaleDateString("sv") });
   const readTicket = (): Ticket => {
-    if (!/^[12]\d{3}-\d\d-\d\d$/.test(date.value)) throw new RangeError("Enter the date.");
     return {
       number: parseTicketText(number.value, "ticket number"),
       holder: parseCheckedAccount(holder.value),
@@ -231,13 +307,14 @@ export function showTicketForm(wallet: BoundWallet): void {
       grade: parseTicketText(grade.value, "grade"),
       amount: parseDecimal(amount.value, unit.value),
       unit: unit.value,
-      date: date.value,
+      date: parseTicketDate(date.value),
     };
   };
   const createPair = (...fields: HTMLElement[]) => ui.createStyled("div", "fields", ...fields);
   ui.showScreen(
     "Issue a scale ticket",
     "",
+    lastRequest && ui.createGroup(ui.createNote("Last request"), createRequestRow(lastRequest)),
     ui.createForm(
       "Review",
       () => reviewTicket(wallet, readTicket()),

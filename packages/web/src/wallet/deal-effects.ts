@@ -15,6 +15,7 @@ import {
 
 /** A lock and its end use two versions of a receipt. */
 const LOCK_VERSION_COUNT = 2;
+const MAX_SPLIT_PARTS = 64;
 
 export type Outcome = Acknowledgment["result"]["outcome"];
 type Parties = Pick<Receipt, "holder" | "pledgee">;
@@ -87,7 +88,7 @@ export function resolvePart(operation: Operation): { operation: Operation; partI
   return { operation };
 }
 
-function isPledgeeOperation(operation: Operation): boolean {
+export function isPledgeeOperation(operation: Operation): boolean {
   return "release" in operation || "enforce" in operation;
 }
 
@@ -100,8 +101,10 @@ function findRejection(tracked: TrackedReceipt, signer: number, operation: Opera
   else if (pledgee !== null) return "pledged";
   if ("cancel" in operation && signer !== tracked.warehouse) return "not_warehouse";
   if (version !== findTarget(operation)?.version) return "version_conflict";
-  const parts = "split" in operation ? operation.split.quantities : [];
-  const isWhole = parts.length === 0 || parts.reduce((sum, part) => sum + part) === quantity;
+  if (!("split" in operation)) return undefined;
+  const parts = operation.split.quantities;
+  if (parts.length < 2 || parts.length > MAX_SPLIT_PARTS) return "invalid_operation";
+  const isWhole = !parts.includes(0n) && parts.reduce((sum, part) => sum + part) === quantity;
   return isWhole ? undefined : "invalid_quantity";
 }
 

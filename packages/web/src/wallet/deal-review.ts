@@ -4,6 +4,8 @@ import {
   type Deal,
   type DealFile,
   type Holding,
+  PERIOD_MS,
+  RefusedError,
   computeCommitId,
   computeDealId,
   findSystemRecord,
@@ -16,10 +18,11 @@ import {
   type Step,
   computeEffects,
   findTarget,
+  isPledgeeOperation,
   listSteps,
   resolvePart,
 } from "./deal-effects.js";
-import type { Ledger } from "./ledger.js";
+import type { Ledger, ProvedState } from "./ledger.js";
 
 const MAX_LEG_SIGNATURES = 4;
 
@@ -38,6 +41,8 @@ export interface DealReview {
   readonly holdings: readonly Holding[];
   /** The standing of each account with a leg. */
   readonly standings: ReadonlyMap<number, "unsigned" | "signed" | "locked">;
+  /** The current key of each account that the deal names. */
+  readonly keys: ReadonlyMap<number, string>;
   readonly timeMs: bigint;
 }
 
@@ -126,6 +131,35 @@ async function checkIssues({ client }: Ledger, deal: Deal, siteCount: bigint, pe
   }
 }
 
+/** Throws at the first pledge that its pledgee has locked for another deal. */
+async function checkPledgeLocks({ client }: Ledger, deal: Deal, state: ProvedState["state"]) {
+  const dealId = computeDealId(deal);
+  const steps = listSteps(deal).filter(
+    ({ operation }) => operation && isPledgeeOperation(operation),
+  );
+  for (const pledgee of new Set(steps.map(({ account }) => account))) {
+    const locks = await client.fetchPledgeLocks(pledgee, state);
+    const step = steps.find(
+      ({ operation }) => (locks.get(findTarget(operation)?.id ?? -1n)?.deal ?? dealId) !== dealId,
+    );
+    if (step) throw new DealRejection(step.index, "pledged");
+  }
+}
+
+/** Throws if a restart of the registry before the end of `period` has voided `deal`. */
+async function checkValidity({ client }: Ledger, deal: Deal, period: bigint) {
+  const interval = `valid_from_ms=${deal.valid_from_ms}&deadline_ms=${deal.deadline_ms}`;
+  const path = `/v1/deals/validity?${interval}&period=${period}&wait_ms=${2 * PERIOD_MS}`;
+  const isVoid = await client
+    .fetchAgreedJson(path, (response) => (response as { is_void?: unknown }).is_void === true)
+    .catch((error: unknown) => {
+      // Operators of release 0.3.0 lack the route.
+      if (error instanceof RefusedError && error.code === "not_found") return false;
+      throw error;
+    });
+  if (isVoid) throw new DealRejection(0, "version_conflict");
+}
+
 async function fetchDealState(ledger: Ledger, deal: Deal) {
   const [{ period }, key] = [await ledger.proveState(), { deal: computeDealId(deal) }];
   const proof = await ledger.client.fetchSystemProof(key, { period });
@@ -160,6 +194,7 @@ export async function reviewDeal(ledger: Ledger, stored: DealFile): Promise<Deal
     effects: [],
     holdings,
     standings: new Map(legs.map(({ account }) => [account, getStanding(account)] as const)),
+    keys: new Map(Array.from(signers, ([account, { key }]) => [account, key])),
     timeMs: state.timestamp_ms,
   };
   if (record && "withdrawn" in record.state) return { ...review, status: "withdrawn" };
@@ -173,7 +208,13 @@ export async function reviewDeal(ledger: Ledger, stored: DealFile): Promise<Deal
     checkAccounts(deal, signers, locks.length > 0);
     // Nobody may sign a deal that starts ahead, because it may not be withdrawable yet.
     if (deal.valid_from_ms > state.timestamp_ms) return { ...review, status: "early" };
-    if (!isExpired) return { ...review, effects, status: "open" };
+    if (!isExpired) {
+      await Promise.all([
+        checkValidity(ledger, deal, period),
+        checkPledgeLocks(ledger, deal, state),
+      ]);
+      return { ...review, effects, status: "open" };
+    }
   } catch (error) {
     if (!(error instanceof DealRejection)) throw error;
     rejection = error;

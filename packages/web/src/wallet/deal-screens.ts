@@ -15,26 +15,31 @@ import {
   signDeal,
 } from "vidalia-client";
 
-import { type Row, getReceiptNumber, listTerms } from "../descriptions.js";
+import { type Row, getGrain, getReceiptNumber, listTerms } from "../descriptions.js";
 import { createElement, readFile, saveFile } from "../dom.js";
 import { formatGrain, formatWeight } from "../quantities.js";
 import { type Effect, findTarget, listSteps, resolvePart } from "./deal-effects.js";
 import { type DealReview, mergeSignatures, reviewDeal } from "./deal-review.js";
-import type { BoundWallet } from "./journal.js";
-import { createProofNote, createReceiptCard, submitIntent } from "./request-screens.js";
-import * as ui from "./ui.js";
 import {
-  describeOutcome,
-  formatHolding,
-  formatLedgerTime,
-  formatWho,
-  getGrain,
-} from "./wording.js";
+  createDealBanner,
+  describeDeal,
+  isBlockedPermanently,
+  isLockMissing,
+} from "./deal-status.js";
+import type { BoundWallet } from "./journal.js";
+import type { ProvedState } from "./ledger.js";
+import { createDealReceipts, createProofNote, submitIntent } from "./request-screens.js";
+import { createForeignKeyBanner } from "./setup-screens.js";
+import * as ui from "./ui.js";
+import { formatHolding, formatLedgerTime, formatWho } from "./wording.js";
 
 /** Fits a deal of the largest request, in indented JSON. */
 const MAX_FILE_BYTES = 256 * 1024;
 const STANDING_TEXTS = { unsigned: "Has not signed", signed: "Has signed", locked: "Has locked" };
-const NO_COMMIT_TEXT = "The operators have no record that it was completed.";
+
+function isAct(operation: Operation): boolean {
+  return "governance" in operation && "act" in (decodeLegExtension(operation.governance) ?? {});
+}
 
 async function openDeal({ ledger, store }: BoundWallet, text: string): Promise<void> {
   const registryId = await ledger.client.fetchRegistryId();
@@ -42,6 +47,8 @@ async function openDeal({ ledger, store }: BoundWallet, text: string): Promise<v
   try {
     file = parseDealFile(text);
     checkDealFile(file, registryId);
+    if (file.deal.legs.some((leg) => leg.operations.some(isAct)))
+      throw new VerifyError("malformed", "it is an act of the registrar");
   } catch (cause) {
     if (!(cause instanceof VerifyError)) throw cause;
     const problem =
@@ -55,16 +62,44 @@ async function openDeal({ ledger, store }: BoundWallet, text: string): Promise<v
   ui.openRoute(`deal/${id}`);
 }
 
+/** Returns the state of a deal that this phone has signed, as of `timeMs` or later. */
+async function fetchDealSummary({ ledger, signer }: BoundWallet, file: DealFile, timeMs: bigint) {
+  if (file.deal.deadline_ms <= timeMs) return "The deadline has passed";
+  return describeDeal(await reviewDeal(ledger, file), signer.account)[0];
+}
+
 export async function showDeals(wallet: BoundWallet): Promise<void> {
   const files = await wallet.store.listDeals();
   files.sort((left, right) => Number(right.deal.valid_from_ms - left.deal.valid_from_ms));
-  const rows = files.map(({ deal }) => {
+  let proof: Promise<ProvedState> | undefined;
+  const createSummary = (file: DealFile) => {
+    const { signer, ledger } = wallet;
+    if (!file.signatures.some(({ key }) => key === signer.publicKey))
+      return ui.createNote("Not signed on this phone");
+    const note = ui.createNote("Signed on this phone; tap for its state");
+    // After a failure, the note stays, and the deal's screen names the cause.
+    void (proof ??= ledger.proveState())
+      .then(({ state }) => fetchDealSummary(wallet, file, state.timestamp_ms))
+      .then(
+        (text) => (note.textContent = text),
+        () => undefined,
+      );
+    return note;
+  };
+  const rows = files.map((file) => {
+    const { deal } = file;
     const others = new Set(deal.legs.map(({ account }) => account));
     others.delete(wallet.signer.account);
     const title =
       others.size > 0 ? `With ${[...others].map(formatAccountId).join(", ")}` : "Only you sign";
     const deadline = ui.createNote(`Deadline ${formatLedgerTime(deal.deadline_ms)}`);
-    return ui.createLink(`deal/${computeDealId(deal)}`, "row", ui.createStrong(title), deadline);
+    return ui.createLink(
+      `deal/${computeDealId(deal)}`,
+      "row",
+      ui.createStrong(title),
+      createSummary(file),
+      deadline,
+    );
   });
   const text = Object.assign(document.createElement("textarea"), { spellcheck: false });
   ui.showScreen(
@@ -209,24 +244,6 @@ function createConditions(review: DealReview, ownAccount: number) {
   );
 }
 
-function createClosedBanner({ status, rejection, file }: DealReview): HTMLElement {
-  if (status === "committed") return ui.createBanner("valid", "✓ This deal is completed");
-  if (status === "withdrawn") return ui.createBanner("warning", "A party withdrew this deal");
-  if (status === "expired")
-    return ui.createBanner("warning", "This deal has expired", NO_COMMIT_TEXT);
-  if (!rejection) {
-    const start = `It starts on ${formatLedgerTime(file.deal.valid_from_ms)}.`;
-    return ui.createBanner("warning", "This deal cannot be signed yet", start);
-  }
-  const target = findTarget(listSteps(file.deal)[rejection.stepIndex - 1]?.operation);
-  const cause = `${target ? `Registry id ${target.id}: ` : ""}${describeOutcome(rejection.outcome)}`;
-  return ui.createBanner(
-    "warning",
-    "This deal cannot go through now",
-    `${cause} ${NO_COMMIT_TEXT}`,
-  );
-}
-
 function createActions(wallet: BoundWallet, review: DealReview): ui.Content[] {
   const [{ file, standings }, { signer, store }] = [review, wallet];
   const [{ deal, signatures }, { account }] = [file, signer];
@@ -251,9 +268,11 @@ function createActions(wallet: BoundWallet, review: DealReview): ui.Content[] {
   const withdrawal =
     standing === "signed" && ui.createConfirmation("Withdraw", withdrawDeal, "button secondary");
   // A deal that is blocked now can open again, with the signature.
-  if (review.status !== "open") return [review.status === "blocked" && withdrawal];
+  if (review.status !== "open")
+    return [review.status === "blocked" && !isBlockedPermanently(review) && withdrawal];
   if (standing === undefined) return [ui.createNote("This deal does not need your signature.")];
-  if (standing === "unsigned" || (isLocking && standing !== "locked"))
+  if (review.keys.get(account) !== signer.publicKey) return [createForeignKeyBanner()];
+  if (standing === "unsigned" || isLockMissing(review, account))
     return [ui.createConfirmation(isLocking ? "Sign and lock" : "Sign", addSignature), withdrawal];
   const completeDeal = () =>
     submitExtension("Completion of a deal", { submit_deal: { signatures, deal } });
@@ -265,21 +284,6 @@ function createActions(wallet: BoundWallet, review: DealReview): ui.Content[] {
     ui.createDetails("Copy its text instead", ui.createCopyField("Signed deal", formatJson(file))),
     withdrawal,
   ];
-}
-
-function createOpenBanner({ standings }: DealReview, ownAccount: number): HTMLElement {
-  const standing = standings.get(ownAccount) ?? "unsigned";
-  if (standing === "unsigned")
-    return ui.createBanner(
-      "neutral",
-      "This deal is open",
-      "Nothing has changed hands. Read all of it.",
-    );
-  const advice = [...standings.values()].includes("unsigned")
-    ? "Send the signed file back, so that the others can sign and complete it."
-    : "Everybody has signed, so any party can complete it.";
-  const title = standing === "locked" ? "You have signed and locked" : "You have signed";
-  return ui.createBanner("neutral", title, `Nothing has changed hands yet. ${advice}`);
 }
 
 export async function showDeal(wallet: BoundWallet, id: string): Promise<void> {
@@ -295,15 +299,12 @@ export async function showDeal(wallet: BoundWallet, id: string): Promise<void> {
     const content =
       review.status === "open"
         ? [
-            createOpenBanner(review, account),
             ...parties.map((party) => createPartyCard(party, review, account)),
             createConditions(review, account),
           ]
-        : [
-            createClosedBanner(review),
-            ...review.holdings.map((item) => createReceiptCard(item, wallet)),
-          ];
+        : createDealReceipts(wallet, review);
     return [
+      createDealBanner(review, account),
       ...content,
       ...createActions(wallet, review),
       createProofNote({ timestamp_ms: review.timeMs }),

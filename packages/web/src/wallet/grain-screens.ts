@@ -2,13 +2,14 @@
 
 import {
   type Holding,
+  LEDGER_ACCOUNT,
   type Operation,
   encodeExtension,
   formatAccountId,
   listHoldings,
 } from "vidalia-client";
 
-import { getReceiptNumber, listTerms } from "../descriptions.js";
+import { getGrain, getReceiptNumber, listTerms } from "../descriptions.js";
 import { createElement } from "../dom.js";
 import {
   type Amount,
@@ -22,12 +23,18 @@ import {
   selectDisplayUnit,
 } from "../quantities.js";
 import { parseInteger } from "../typed-ids.js";
+import { listDealReceipts, reviewDeal } from "./deal-review.js";
 import type { BoundWallet } from "./journal.js";
 import { loadOrders } from "./orders.js";
 import { createProofNote, createReceiptCard, submitIntent } from "./request-screens.js";
-import { createAccountInput, createInputScanner } from "./setup-screens.js";
+import { createAccountInput, createForeignKeyBanner, createInputScanner } from "./setup-screens.js";
 import * as ui from "./ui.js";
-import { describeStanding, formatHolding, getGrain, parseCheckedAccount } from "./wording.js";
+import {
+  describeStanding,
+  formatHolding,
+  formatLedgerTime,
+  parseCheckedAccount,
+} from "./wording.js";
 
 const PAGE_ROW_COUNT = 100;
 const ACTIONS = {
@@ -80,9 +87,10 @@ function createReceiptList(holdings: readonly Holding[], account: number): HTMLE
 }
 
 function createTotals(held: readonly Holding[]): HTMLElement {
-  const receipts = held.map(({ receipt }) => receipt);
-  const bound = listTotals(receipts.filter(({ pledgee }) => pledgee !== null));
-  const rows = listTotals(receipts).map(({ commodity, name, bushels, weight }) => {
+  const sumHoldings = (holdings: readonly Holding[]) =>
+    listTotals(holdings.map(({ receipt, terms }) => getGrain(receipt, terms)));
+  const bound = sumHoldings(held.filter(({ receipt }) => receipt.pledgee !== null));
+  const rows = sumHoldings(held).map(({ commodity, name, bushels, weight }) => {
     const part = bound.find((total) => total.commodity === commodity);
     return ui.createStyled(
       "div",
@@ -112,13 +120,7 @@ async function loadGrain(wallet: BoundWallet): Promise<ui.Content[]> {
   const held = holdings.filter(({ receipt }) => receipt.holder === account);
   const others = holdings.filter(({ receipt }) => receipt.holder !== account);
   return [
-    leaf.key !== signer.publicKey &&
-      ui.createBanner(
-        "invalid",
-        "This phone does not control the account",
-        "The account has another key. If you did not move it to another phone, recover it now and replace your sheet.",
-        ui.createLink("recover", "link", "Recover with my sheet"),
-      ),
+    leaf.key !== signer.publicKey && createForeignKeyBanner(),
     createTotals(held),
     ...orders,
     held.length > 0 && ui.createHeading("Your receipts"),
@@ -163,6 +165,21 @@ function reviewRelease(wallet: BoundWallet, holding: Holding, reviewedAtMs: bigi
   );
 }
 
+/** Returns the deadline of the stored deal for which the account has locked the receipt `id`. */
+async function loadLockDeadline(
+  { ledger, store, signer }: BoundWallet,
+  id: bigint,
+  timeMs: bigint,
+) {
+  const files = (await store.listDeals()).filter(
+    ({ deal }) => deal.deadline_ms > timeMs && listDealReceipts(deal).includes(id),
+  );
+  const reviews = await Promise.all(files.map((file) => reviewDeal(ledger, file)));
+  const { deal } =
+    reviews.find(({ standings }) => standings.get(signer.account) === "locked")?.file ?? {};
+  return [deal && ui.createText(`It is locked until ${formatLedgerTime(deal.deadline_ms)}.`)];
+}
+
 export function showReceipt(wallet: BoundWallet, id: string): void {
   const loadReceipt = async () => {
     const [{ holding, state }, { account }] = [await proveReceipt(wallet, id), wallet.signer];
@@ -171,6 +188,10 @@ export function showReceipt(wallet: BoundWallet, id: string): void {
     );
     return [
       createReceiptCard(holding, wallet),
+      holding.receipt.pledgee === LEDGER_ACCOUNT &&
+        ui.createLoader("Checking the lock…", () =>
+          loadLockDeadline(wallet, holding.receipt.id, state.timestamp_ms),
+        ),
       isFree(holding, account) && ui.createStyled("nav", "", ...actions),
       holding.receipt.pledgee === account &&
         ui.createButton("Release", () => reviewRelease(wallet, holding, state.timestamp_ms)),
@@ -214,11 +235,14 @@ function buildOperations(name: ActionName, { receipt }: Holding, quantity: bigin
   return operations;
 }
 
+function describeUnfreeReceipt({ receipt }: Holding, account: number): string {
+  return `You cannot change this receipt now. ${describeStanding(receipt, account)}.`;
+}
+
 async function proveFreeReceipt(wallet: BoundWallet, id: string) {
   const [proved, { account }] = [await proveReceipt(wallet, id), wallet.signer];
   if (isFree(proved.holding, account)) return proved;
-  const standing = describeStanding(proved.holding.receipt, account);
-  throw new Error(`You cannot change this receipt now. ${standing}.`);
+  throw new Error(describeUnfreeReceipt(proved.holding, account));
 }
 
 async function reviewAction(wallet: BoundWallet, name: ActionName, id: string, texts: string[]) {
@@ -228,7 +252,9 @@ async function reviewAction(wallet: BoundWallet, name: ActionName, id: string, t
   ];
   const to = party ? parseCheckedAccount(accountText) : undefined;
   if (to === wallet.signer.account) throw new RangeError("That is your own account.");
+  const screen = ui.getScreen();
   const { holding, state } = await proveFreeReceipt(wallet, id);
+  if (!screen.isConnected) return;
   if ((to ?? 0) >= state.accounts.size) throw new RangeError("The registry has no such account.");
   const grain = getGrain(holding.receipt, holding.terms);
   const part = { ...grain, quantity: parsePart(amountText, grain) };
@@ -257,7 +283,9 @@ async function reviewAction(wallet: BoundWallet, name: ActionName, id: string, t
 export function showAction(wallet: BoundWallet, name: ActionName, id: string): void {
   const { verb, party } = ACTIONS[name];
   const loadForm = async () => {
-    const { holding } = await proveFreeReceipt(wallet, id);
+    const { holding } = await proveReceipt(wallet, id);
+    if (!isFree(holding, wallet.signer.account))
+      return [ui.createText(describeUnfreeReceipt(holding, wallet.signer.account))];
     const unit = selectDisplayUnit(getGrain(holding.receipt, holding.terms));
     const amount = ui.createInput({ inputMode: "decimal", placeholder: party ? "All of it" : "" });
     const account = createAccountInput();

@@ -33,6 +33,11 @@ export class Ledger {
     return { holdings: listHoldings(proof), state, period: getPeriod(state.timestamp_ms) };
   }
 
+  /** Like `proveState`, for any number of receipts. */
+  async proveHoldings(ids: readonly bigint[]): Promise<Holding[]> {
+    return (await this.client.fetchBlockProofs(ids)).flatMap(({ proof }) => listHoldings(proof));
+  }
+
   /** Returns the keys, delegates and consent of `account` at the end of `period`. */
   async proveAuthority(account: number, period: bigint) {
     const key = { authority: account };

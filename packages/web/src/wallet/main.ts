@@ -43,12 +43,22 @@ async function showRoute(wallet: Wallet, name: string, argument: string): Promis
     ui.showScreen("This link is for a clerk", "", ui.createText(text));
     return;
   }
+  const isUnbound = identity?.role !== "clerk" && identity?.account === undefined;
+  if (name === "recover" && isUnbound) {
+    setup.showRecovery(wallet);
+    return;
+  }
   if (!identity) {
-    (name === "recover" ? setup.showRecovery : setup.showWelcome)(wallet);
+    setup.showWelcome(wallet);
     return;
   }
   if (name === "remove") {
     setup.showRemoval(wallet, identity);
+    return;
+  }
+  // The browser may evict the keys at any time, so the sheet precedes the enrolment code.
+  if (identity.recoveryCode) {
+    setup.showFirstSheet(wallet, identity);
     return;
   }
   const isClerk = identity.role === "clerk";
@@ -57,8 +67,8 @@ async function showRoute(wallet: Wallet, name: string, argument: string): Promis
     return;
   }
   const bound = { ...wallet, identity, signer: createSigner(identity, identity.account) };
-  if (identity.recoveryCode) {
-    setup.showFirstSheet(bound);
+  if (identity.recoveryPublicKey) {
+    setup.showSheetCompletion(bound);
     return;
   }
   if (name === "request") return showRequest(wallet, argument);

@@ -4,7 +4,8 @@ import { type Acknowledgment, type Holding, formatAccountId } from "vidalia-clie
 
 import { createElement } from "../dom.js";
 import { findTarget } from "./deal-effects.js";
-import { listDealReceipts } from "./deal-review.js";
+import { type DealReview, reviewDeal } from "./deal-review.js";
+import { createDealBanner, proveParts } from "./deal-status.js";
 import { type BoundWallet, type Wallet, recordRequest, resolveRequest } from "./journal.js";
 import { createQrCode } from "./qr-codes.js";
 import type { Intent, RequestEntry } from "./store.js";
@@ -18,6 +19,8 @@ import {
 } from "./wording.js";
 
 const RETRY_DELAY_MS = 1_000;
+/** An outcome normally arrives sooner. */
+const PENDING_NOTICE_DELAY_MS = 3_000;
 const MAX_LISTED_REQUESTS = 200;
 const STATE_TEXTS: Record<RequestEntry["state"], string> = {
   pending: "Outcome not known yet",
@@ -27,9 +30,15 @@ const STATE_TEXTS: Record<RequestEntry["state"], string> = {
   refused: "Not done",
 };
 
+/** Opens the screen of `entry`. The browser's Back then leads home, not to the submitted form. */
+export function openRequest({ sequence }: RequestEntry): void {
+  history.replaceState(null, "", "#");
+  ui.openRoute(`request/${sequence}`);
+}
+
 /** Stores `intent`, and opens the screen that sends it. */
 export async function submitIntent(wallet: BoundWallet, intent: Intent): Promise<void> {
-  ui.openRoute(`request/${(await recordRequest(wallet, intent)).sequence}`);
+  openRequest(await recordRequest(wallet, intent));
 }
 
 export function createReceiptCard(holding: Holding, { identity }: Wallet): HTMLElement {
@@ -53,21 +62,27 @@ export function createProofNote({ timestamp_ms }: { timestamp_ms: bigint }): HTM
   return ui.createNote(`This device checked the registry’s proof of these facts, as of ${time}.`);
 }
 
+/** Returns the receipts that the deal names, and the parts of those that it has split. */
+export function createDealReceipts(wallet: Wallet, { status, holdings }: DealReview): ui.Content[] {
+  const createCard = (holding: Holding) => createReceiptCard(holding, wallet);
+  const loadParts = async () => (await proveParts(wallet.ledger, holdings)).map(createCard);
+  return [
+    status === "committed" && ui.createLoader("Checking the new receipts…", loadParts),
+    ...holdings.map(createCard),
+  ];
+}
+
 /** Returns the receipts that a commit has created, or else those that the request names. */
-async function listAffectedReceipts({ store }: Wallet, entry: RequestEntry): Promise<bigint[]> {
-  const file = entry.dealId === undefined ? undefined : await store.readDeal(entry.dealId);
-  const operations = file?.deal.legs.flatMap((leg) => leg.operations) ?? entry.operations;
-  const named = file
-    ? listDealReceipts(file.deal)
-    : operations.flatMap((operation) => findTarget(operation)?.id ?? []);
+function listAffectedReceipts(entry: RequestEntry): bigint[] {
+  const { operations } = entry;
+  const named = operations.flatMap((operation) => findTarget(operation)?.id ?? []);
   if (entry.state !== "committed") return named;
   const { first_receipt } = (entry.acknowledgment as Acknowledgment).result;
   const createdCount = operations.reduce(
     (count, item) => count + ("split" in item ? item.split.quantities.length : +("issue" in item)),
     0,
   );
-  // The ids of a deal's parts are in the results of its legs.
-  if (file || createdCount === 0) return named;
+  if (createdCount === 0) return named;
   return Array.from({ length: createdCount }, (_, index) => first_receipt + BigInt(index));
 }
 
@@ -92,7 +107,7 @@ async function proveKeys(wallet: Wallet, entry: RequestEntry): Promise<ui.Conten
 
 async function proveFacts(wallet: Wallet, entry: RequestEntry): Promise<ui.Content[]> {
   const keyFacts = await proveKeys(wallet, entry);
-  const ids = await listAffectedReceipts(wallet, entry);
+  const ids = listAffectedReceipts(entry);
   if (keyFacts || ids.length === 0) return keyFacts ?? [];
   const { holdings, state } = await wallet.ledger.proveState(ids);
   return [...holdings.map((holding) => createReceiptCard(holding, wallet)), createProofNote(state)];
@@ -102,6 +117,8 @@ async function proveFacts(wallet: Wallet, entry: RequestEntry): Promise<ui.Conte
 function describeNextStep({ operations: [operation] }: RequestEntry): string {
   if (operation && "issue" in operation)
     return "Enter the ticket again with the same number, which is never issued twice.";
+  if (operation && "rotate_key" in operation)
+    return "Keep every recovery sheet until the facts below show which one is valid.";
   return operation && "open_account" in operation
     ? "Ask the farmer to tap “Start over”, and scan his new code."
     : "Check the facts below and your list of grain before you repeat it.";
@@ -121,12 +138,74 @@ function createOutcomeBanner(entry: RequestEntry) {
         : `The request has expired, and no operator proves whether it happened before that. ${describeNextStep(entry)}`;
     return ui.createBanner("warning", title, text);
   }
+  const advice = entry.operations.some((operation) => "rotate_key" in operation)
+    ? " Keep your old recovery sheet."
+    : "";
   const cause = acknowledgment
-    ? describeOutcome(acknowledgment.result.outcome)
+    ? describeOutcome(acknowledgment.result.outcome, entry.operations[0])
     : refusalCode === "invalid_expiry"
       ? "It did not reach the registry in time, and can never happen now. You can start again."
       : `The operators refused it (${refusalCode}).`;
-  return ui.createBanner("invalid", `✗ ${title}`, `This request changed nothing. ${cause}`);
+  return ui.createBanner(
+    "invalid",
+    `✗ ${title}`,
+    `This request changed nothing. ${cause}${advice}`,
+  );
+}
+
+/** Describes a request for a deal that has not committed. It says nothing about the deal. */
+function describeDealRequest({ state, acknowledgment }: RequestEntry, review: DealReview): string {
+  const request =
+    state === "unknown"
+      ? "No operator proves the outcome of this phone’s request."
+      : review.status === "committed"
+        ? "Another request completed it, so this phone’s request changed nothing."
+        : acknowledgment
+          ? `This phone’s request changed nothing. ${describeOutcome(acknowledgment.result.outcome)}`
+          : "The operators did not accept this phone’s request.";
+  const deadline = formatLedgerTime(review.file.deal.deadline_ms);
+  return review.status === "open"
+    ? `${request} The deal can still be completed until ${deadline}.`
+    : request;
+}
+
+/** Any party can submit a deal, so only the state of the deal tells whether it has happened. */
+async function proveDealFacts(wallet: Wallet, entry: RequestEntry, dealId: string) {
+  const file = await wallet.store.readDeal(dealId);
+  if (!file) throw new Error("This phone no longer has the file of the deal.");
+  const review = await reviewDeal(wallet.ledger, file);
+  const isCommitted = entry.state === "committed";
+  return [
+    !isCommitted && createDealBanner(review, wallet.identity?.account ?? 0),
+    !isCommitted && ui.createText(describeDealRequest(entry, review)),
+    ...createDealReceipts(wallet, review),
+    createProofNote({ timestamp_ms: review.timeMs }),
+  ];
+}
+
+function createOutcome(wallet: Wallet, entry: RequestEntry): ui.Content[] {
+  const { dealId } = entry;
+  if (dealId === undefined) {
+    const facts = ui.createLoader("Checking the facts…", () => proveFacts(wallet, entry));
+    return [createOutcomeBanner(entry), facts, ui.createLink("", "button", "Finish")];
+  }
+  return [
+    entry.state === "committed" && createOutcomeBanner(entry),
+    ui.createLoader("Checking the deal…", () => proveDealFacts(wallet, entry, dealId)),
+    ui.createLink(`deal/${dealId}`, "button", "Continue with the deal"),
+    ui.createLink("", "button secondary", "Finish"),
+  ];
+}
+
+export function createRequestRow({ sequence, summary, state, timeMs, dealId }: RequestEntry) {
+  const isUndecided = dealId !== undefined && state !== "committed" && state !== "pending";
+  const stateText = isUndecided ? "Tap for the state of the deal" : STATE_TEXTS[state];
+  return ui.createLink(
+    `request/${sequence}`,
+    "row",
+    ui.createStrong(summary),
+    ui.createNote(`${stateText} · ${formatLedgerTime(timeMs)}`),
+  );
 }
 
 export async function showRequest(wallet: Wallet, sequence: string): Promise<void> {
@@ -137,19 +216,16 @@ export async function showRequest(wallet: Wallet, sequence: string): Promise<voi
   }
   const outcomeArea = ui.createGroup();
   const resolveOutcome = async () => {
+    const showPending = () => outcomeArea.replaceChildren(createOutcomeBanner(stored));
+    const timer = setTimeout(showPending, PENDING_NOTICE_DELAY_MS);
     let entry = await resolveRequest(wallet, stored);
     while (entry.state === "pending" && outcomeArea.isConnected) {
-      if (!outcomeArea.hasChildNodes()) outcomeArea.append(createOutcomeBanner(entry));
       await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
       entry = await resolveRequest(wallet, entry);
     }
+    clearTimeout(timer);
     outcomeArea.replaceChildren();
-    return [
-      createOutcomeBanner(entry),
-      ui.createLoader("Checking the facts…", () => proveFacts(wallet, entry)),
-      entry.dealId && ui.createLink(`deal/${entry.dealId}`, "button", "Continue with the deal"),
-      ui.createLink("", entry.dealId ? "button secondary" : "button", "Finish"),
-    ];
+    return createOutcome(wallet, entry);
   };
   ui.showScreen(
     stored.summary,
@@ -161,15 +237,7 @@ export async function showRequest(wallet: Wallet, sequence: string): Promise<voi
 }
 
 export async function showActivity({ store }: Wallet): Promise<void> {
-  const rows = (await store.listRequests(MAX_LISTED_REQUESTS)).map(
-    ({ sequence, summary, state, timeMs }) =>
-      ui.createLink(
-        `request/${sequence}`,
-        "row",
-        ui.createStrong(summary),
-        ui.createNote(`${STATE_TEXTS[state]} · ${formatLedgerTime(timeMs)}`),
-      ),
-  );
+  const rows = (await store.listRequests(MAX_LISTED_REQUESTS)).map(createRequestRow);
   const note = `${rows.length === 0 ? "No requests" : "The latest requests"} from this device.`;
   ui.showScreen("Activity", "", ui.createNote(note), ...rows);
 }

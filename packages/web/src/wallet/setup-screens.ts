@@ -11,7 +11,7 @@ import {
   generateRecoveryCode,
 } from "./keys.js";
 import { createQrCode, createScanner } from "./qr-codes.js";
-import { submitIntent } from "./request-screens.js";
+import { openRequest, submitIntent } from "./request-screens.js";
 import type { Identity } from "./store.js";
 import * as ui from "./ui.js";
 import { parseCheckedAccount } from "./wording.js";
@@ -30,10 +30,21 @@ export function createInputScanner(input: HTMLInputElement, isComplete = false):
   });
 }
 
+export function createForeignKeyBanner(): HTMLElement {
+  return ui.createBanner(
+    "invalid",
+    "This phone does not control the account",
+    "The account has another key. If you did not move it to another phone, recover it now and replace your sheet.",
+    ui.createLink("recover", "link", "Recover with my sheet"),
+  );
+}
+
 export function showWelcome({ ledger, store }: Wallet): void {
   const createWallet = async (role: Identity["role"]) => {
+    const recoveryCode = generateRecoveryCode();
     const recovery = role === "farmer" && {
-      recoveryCode: generateRecoveryCode(),
+      recoveryCode,
+      recoveryPublicKey: deriveRecoveryKey(recoveryCode).publicKey,
       enrolmentHeight: (await ledger.proveState()).state.height,
     };
     await store.writeIdentity({ ...(await generateDeviceKey()), role, ...recovery }, undefined);
@@ -60,16 +71,16 @@ async function bindAccount({ ledger, store }: Wallet, identity: Identity, accoun
       `Do not use ${formatAccountId(account)}: ${cause}. Ask the clerk to scan your code again.`,
     );
   if (key !== identity.publicKey) throw refuse("it does not have this phone’s key");
-  if (recoveryKey !== deriveRecoveryKey(identity.recoveryCode ?? "").publicKey)
+  if (recoveryKey !== identity.recoveryPublicKey)
     throw refuse("it does not have your recovery key, so somebody else could take it over");
   if (authority) throw refuse("somebody else has used it, and left settings or locks on it");
-  const { privateKey, publicKey, role, recoveryCode } = identity;
-  await store.writeIdentity({ privateKey, publicKey, role, recoveryCode, account }, identity);
+  const { privateKey, publicKey, role, recoveryPublicKey } = identity;
+  await store.writeIdentity({ privateKey, publicKey, role, recoveryPublicKey, account }, identity);
   ui.openRoute("");
 }
 
 export function showEnrolment(wallet: Wallet, identity: Identity): void {
-  const recovery_key = deriveRecoveryKey(identity.recoveryCode ?? "").publicKey;
+  const recovery_key = identity.recoveryPublicKey ?? "";
   const groupKey = wallet.ledger.client.registry.group_public_key;
   const keys = { key: identity.publicKey, recovery_key };
   const code = formatEnrolmentCode({ keys, height: identity.enrolmentHeight ?? 0n }, groupKey);
@@ -93,21 +104,27 @@ export function showEnrolment(wallet: Wallet, identity: Identity): void {
         createInputScanner(input, true),
       ),
     ),
+    ui.createLink("recover", "link", "I already have an account"),
     ui.createLink("remove", "link", "Start over"),
   );
 }
 
 /** Shows the sheet of `code`, and calls `finish` once the user has entered the code from it. */
-function showSheet(wallet: Wallet, account: number, code: string, finish: () => Promise<void>) {
-  const name = formatAccountId(account);
+function showSheet(
+  wallet: Wallet,
+  account: number | undefined,
+  code: string,
+  finish: () => Promise<void>,
+) {
+  const name = account === undefined ? undefined : formatAccountId(account);
   const sheet = ui.createCard(
     ui.createFacts([
-      ["Account", name],
+      ["Account", name ?? "ACC-________ (add it when the clerk has opened it)"],
       ["Registry", wallet.registryName],
       ["Wallet address", location.origin + location.pathname],
     ]),
     ui.createStyled("p", "figure recovery-code", code),
-    createQrCode(`${name} ${code}`, "recovery"),
+    createQrCode(name ? `${name} ${code}` : code, "recovery"),
     ui.createText(
       "Whoever has this code can take your grain. Keep it like a deed. Never show or send it to anybody, not even the warehouse or your bank.",
     ),
@@ -133,15 +150,36 @@ function showSheet(wallet: Wallet, account: number, code: string, finish: () => 
     sheet,
     ui.createButton("Print", () => print(), "button secondary"),
     ui.createButton("I have it on paper", showCheck),
+    !name && ui.createLink("recover", "link", "I already have an account"),
   );
 }
 
-export function showFirstSheet(wallet: BoundWallet): void {
-  const { recoveryCode = "", ...identity } = wallet.identity;
-  showSheet(wallet, wallet.signer.account, recoveryCode, async () => {
-    await wallet.store.writeIdentity(identity, identity);
+export function showFirstSheet(wallet: Wallet, { recoveryCode = "", ...identity }: Identity): void {
+  const { account } = identity;
+  const recoveryPublicKey =
+    account === undefined ? deriveRecoveryKey(recoveryCode).publicKey : undefined;
+  showSheet(wallet, account, recoveryCode, async () => {
+    await wallet.store.writeIdentity({ ...identity, recoveryPublicKey }, identity);
     ui.openRoute("");
   });
+}
+
+/** The first sheet was written before the account existed. */
+export function showSheetCompletion({ store, identity, signer }: BoundWallet): void {
+  const { privateKey, publicKey, role, account } = identity;
+  const finishEnrolment = async () => {
+    await store.writeIdentity({ privateKey, publicKey, role, account }, identity);
+    ui.openRoute("");
+  };
+  ui.showScreen(
+    "Add your account to your sheet",
+    undefined,
+    ui.createCard(
+      ui.createStyled("p", "figure", formatAccountId(signer.account)),
+      ui.createText("Write this number on your recovery sheet. A new phone needs it and the code."),
+    ),
+    ui.createButton("It is on my sheet", finishEnrolment),
+  );
 }
 
 /** Returns the key of `code` and the proved account, if that is its recovery key. */
@@ -155,9 +193,11 @@ async function proveRecoveryKey({ ledger }: Wallet, account: number, code: strin
 
 async function reviewRecovery(wallet: Wallet, account: number, code: string): Promise<void> {
   const [{ identity }, name] = [wallet, formatAccountId(account)];
-  if (identity && (identity.account !== account || identity.role !== "farmer"))
+  // Such a wallet has shown its enrolment code only if it has a confirmed sheet.
+  const isReplaceable = identity?.account === undefined && identity?.recoveryPublicKey;
+  if (identity && !isReplaceable && (identity.account !== account || identity.role !== "farmer"))
     throw new Error("This browser has another wallet. Remove that one first.");
-  const { signer, key, state } = await proveRecoveryKey(wallet, account, code);
+  const { signer, key, state, authority } = await proveRecoveryKey(wallet, account, code);
   if (key === identity?.publicKey) throw new Error(`This phone already controls ${name}.`);
   const deviceKey = await generateDeviceKey();
   const moveAccount = async () => {
@@ -167,14 +207,19 @@ async function reviewRecovery(wallet: Wallet, account: number, code: string): Pr
       reviewedAtMs: state.timestamp_ms,
     };
     const replacement = { ...deviceKey, role: "farmer" as const, account };
-    const { sequence } = await recordRequest({ ...wallet, signer }, intent, replacement);
-    ui.openRoute(`request/${sequence}`);
+    openRequest(await recordRequest({ ...wallet, signer }, intent, replacement));
   };
   ui.showReview(
     `Move ${name} to this phone?`,
     ui.createText(
       "The registry proves that your code is right. Your old phone will stop working for this account. Your grain, your pledges and your sheet stay as they are.",
     ),
+    authority &&
+      ui.createBanner(
+        "warning",
+        "This account has delegates, locks or consent settings",
+        "If you have never used it, somebody else has. Then enrol again for a new account.",
+      ),
     ui.createConfirmation("Move my account", moveAccount),
   );
 }
@@ -182,7 +227,7 @@ async function reviewRecovery(wallet: Wallet, account: number, code: string): Pr
 export function showRecovery(wallet: Wallet): void {
   const [account, code] = [createAccountInput(), ui.createInput(CODE_INPUT)];
   const fillForm = (text: string) => {
-    [account.value = "", code.value = ""] = text.split(" ");
+    [code.value = "", account.value = account.value] = text.split(" ").reverse();
     code.form?.requestSubmit();
   };
   ui.showScreen(
@@ -203,14 +248,23 @@ export function showRecovery(wallet: Wallet): void {
 
 export function showSheetReplacement(wallet: BoundWallet): void {
   const [input, { account, publicKey }] = [ui.createInput(CODE_INPUT), wallet.signer];
+  // The request also sets the account's key, so it would disable a phone that has replaced this one.
+  const proveControl = async () => {
+    const proved = await proveRecoveryKey(wallet, account, input.value);
+    if (proved.key === publicKey) return proved;
+    throw new Error(
+      "This phone does not control the account. Replace the sheet on the phone that does, or first recover the account here.",
+    );
+  };
   const createSheet = async () => {
-    const { signer, state } = await proveRecoveryKey(wallet, account, input.value);
+    await proveControl();
     const code = generateRecoveryCode();
     const keys = { key: publicKey, recovery_key: deriveRecoveryKey(code).publicKey };
     const intent = { summary: "New recovery sheet", operations: [{ rotate_key: keys }] };
-    showSheet(wallet, account, code, () =>
-      submitIntent({ ...wallet, signer }, { ...intent, reviewedAtMs: state.timestamp_ms }),
-    );
+    showSheet(wallet, account, code, async () => {
+      const { signer, state } = await proveControl();
+      await submitIntent({ ...wallet, signer }, { ...intent, reviewedAtMs: state.timestamp_ms });
+    });
   };
   ui.showScreen(
     "Replace your recovery sheet",

@@ -17,6 +17,8 @@ export interface Identity extends DeviceKey {
   readonly account?: number;
   /** Present until the farmer has confirmed his recovery sheet. */
   readonly recoveryCode?: string;
+  /** The public key of the sheet, until the farmer has added his account number to that. */
+  readonly recoveryPublicKey?: string;
   /** Present until the farmer has an account. See `Enrolment`. */
   readonly enrolmentHeight?: bigint;
   readonly site?: { readonly id: number; readonly name: string };

@@ -5,6 +5,7 @@ import { type Holding, type Operation, getCommodityName } from "vidalia-client";
 
 import { listTerms } from "../descriptions.js";
 import { type Grain, convertDecimal, findUnitAmount } from "../quantities.js";
+import { INVISIBLE_PATTERN } from "../receipt-numbers.js";
 
 export interface Ticket {
   readonly number: string;
@@ -21,9 +22,16 @@ export interface Ticket {
 /** Returns typed text as `parse_text` of an import does. */
 export function parseTicketText(input: string, label: string): string {
   const text = input.trim().normalize("NFC");
-  if (text === "" || text.length > 200 || /[\p{Cc}\p{Surrogate}]/u.test(text))
+  const isBlank = text.replace(INVISIBLE_PATTERN, "").trim() === "";
+  if (isBlank || text.length > 200 || /[\p{Cc}\p{Surrogate}]/u.test(text))
     throw new RangeError(`Enter the ${label}, in at most 200 characters.`);
   return text.replace(/\p{White_Space}/gu, " ");
+}
+
+/** Accepts the years of `parse_issue_date` of an import. */
+export function parseTicketDate(input: string): string {
+  if (/^(19|2[01])\d\d-\d\d-\d\d$/.test(input)) return input;
+  throw new RangeError("Enter the date, with a year from 1900 on.");
 }
 
 export function getTicketGrain({ amount, unit, commodity }: Ticket): Grain {

@@ -57,7 +57,7 @@ export function createBanner(tone: Verdict["tone"], title: string, ...content: C
   return banner;
 }
 
-function createErrorBanner(error: unknown): HTMLElement {
+export function createErrorBanner(error: unknown): HTMLElement {
   if (error instanceof PendingRequestError) {
     const link = createLink(`request/${error.entry.sequence}`, "link", "Check that request");
     return createBanner("warning", "Not sent", error.message, link);
@@ -81,6 +81,20 @@ export function showScreen(title: string, backRoute: string | undefined, ...cont
   heading.focus({ preventScroll: true });
   scrollTo(0, 0);
   return screen;
+}
+
+/** Returns the shown screen. It is detached once the user has left it. */
+export function getScreen(): Element {
+  return getElement("screen").firstElementChild as Element;
+}
+
+/** Shows a late result above every screen, until the user dismisses it. */
+export function showNotice(...content: Content[]): void {
+  const notice: HTMLElement = createCard(
+    ...content,
+    createButton("Dismiss", () => notice.remove(), "link"),
+  );
+  getElement("notices").append(notice);
 }
 
 /** Shows the screen of `route`, also if that is the current one. */

@@ -1,9 +1,15 @@
 /** Plain words for proved records and outcomes. */
 
-import { type Holding, LEDGER_ACCOUNT, type Receipt, formatAccountId } from "vidalia-client";
+import {
+  type Holding,
+  LEDGER_ACCOUNT,
+  type Operation,
+  type Receipt,
+  formatAccountId,
+} from "vidalia-client";
 
-import { type Row, formatTime, getReceiptNumber, listTerms } from "../descriptions.js";
-import { type Grain, formatGrain, formatWeight } from "../quantities.js";
+import { type Row, formatTime, getGrain, getReceiptNumber, listTerms } from "../descriptions.js";
+import { formatGrain, formatWeight } from "../quantities.js";
 import { parseTypedAccount } from "../typed-ids.js";
 import type { Outcome } from "./deal-effects.js";
 
@@ -23,20 +29,28 @@ const OUTCOME_TEXTS: Record<Outcome, string> = {
   not_warehouse: "The account is not that of the warehouse.",
   site_inactive: "The warehouse is suspended.",
   wrong_serial: "The warehouse issued another receipt at the same moment.",
-  quota_exceeded:
-    "A limit was reached: a clerk’s daily amount, the warehouse’s quota, or the smallest part of a split.",
+  quota_exceeded: "A limit of the account or the warehouse was reached.",
   capacity_exceeded: "The warehouse would exceed its capacity.",
   invalid_quantity: "The amounts do not match the receipt.",
   invalid_key: "A key is not valid.",
   governance_refused: "The operators’ rules refuse it.",
 };
 
-export function describeOutcome(outcome: Outcome): string {
-  return OUTCOME_TEXTS[outcome];
+const QUOTA_TEXTS: Partial<Record<string, string>> = {
+  issue: "It exceeds this key’s daily amount or the warehouse’s quota of receipts.",
+  open_account: "The warehouse has reached its quota of accounts.",
+  split: "A part is too small, or the warehouse has reached its quota of receipts.",
+};
+
+/** `operation` is the first one of the request. */
+export function describeOutcome(outcome: Outcome, operation?: Operation): string {
+  const quotaText = QUOTA_TEXTS[Object.keys(operation ?? {}).join()];
+  return (outcome === "quota_exceeded" && quotaText) || OUTCOME_TEXTS[outcome];
 }
 
 export function formatLedgerTime(unixMs: bigint): string {
-  return formatTime(new Date(Number(unixMs)));
+  const time = new Date(Number(unixMs));
+  return Number.isNaN(time.getTime()) ? "a date in the far future" : formatTime(time);
 }
 
 /** Requires the check digits, because a mistyped plain number is another valid account. */
@@ -48,10 +62,6 @@ export function parseCheckedAccount(text: string): number {
   } catch (cause) {
     throw new RangeError(`“${text}”: ${(cause as Error).message}.`, { cause });
   }
-}
-
-export function getGrain(record: Grain, terms: Pick<Holding["terms"], "text">): Grain {
-  return { ...record, issuedUnit: new Map(listTerms(terms)).get("unit") };
 }
 
 export function formatHolding({ receipt, terms }: Holding): string {

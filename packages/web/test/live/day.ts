@@ -9,7 +9,15 @@ import type { Page } from "playwright-core";
 import { AccountKey, encodeExtension, formatAccountId } from "vidalia-client";
 
 import * as live from "./harness.js";
-import { fillFields, runCommand, tapControl, waitForText } from "./harness.js";
+import {
+  draftDeal,
+  fillFields,
+  openDeal,
+  saveDeal,
+  runCommand,
+  tapControl,
+  waitForText,
+} from "./harness.js";
 
 const MARKUP = "<img src=x onerror=alert(1)>";
 
@@ -29,29 +37,19 @@ async function readStoredIdentity(page: Page) {
   })()`);
 }
 
-async function draftDeal(...words: string[]): Promise<string> {
-  const path = live.createPath(".json");
-  await runCommand(undefined, "deal", "draft", `--output=${path}`, ...words);
-  return path;
-}
-
-async function openDeal(page: Page, path: string): Promise<void> {
-  await page.goto(`${live.WALLET_URL}#deals`);
-  await live.selectFile(page, "Open a deal file", path);
-}
-
-async function saveDeal(page: Page, path: string): Promise<void> {
-  const [download] = await Promise.all([
-    page.waitForEvent("download"),
-    tapControl(page, "Save the signed file"),
-  ]);
-  await download.saveAs(path);
-}
-
 async function enrolByCamera(): Promise<void> {
   const [page, { page: clerk }] = await Promise.all([live.openPhone(), live.enrolClerk()]);
   await waitForText(page, /Create my wallet/, "welcome");
-  const { link, keys } = await live.createWallet(page);
+  await tapControl(page, "Create my wallet");
+  await waitForText(page, /Your recovery sheet/, "sheet");
+  await page.emulateMedia({ media: "print" });
+  assert.doesNotMatch(
+    await waitForText(page, /Account ACC-.*(\w{4}-){7}/, "sheet-print"),
+    /on paper/,
+  );
+  await page.emulateMedia({ media: "screen" });
+  await live.confirmSheet(page);
+  const { link, keys } = await live.readEnrolment(page);
   await page.reload();
   await waitForText(page, /Show this to the clerk/, "enrolment");
   await live.pointCamera(page);
@@ -61,14 +59,8 @@ async function enrolByCamera(): Promise<void> {
   const opened = await waitForText(clerk, /✓ Done.*ACC-\d+/, "account-opened");
   const account = Number(/ACC-(\d+)/.exec(opened)?.[1]);
   await live.selectFile(page, "Use a picture", await savePicture(clerk));
-  await waitForText(page, /Your recovery sheet/, "sheet");
-  await page.emulateMedia({ media: "print" });
-  assert.doesNotMatch(
-    await waitForText(page, /Account ACC-.*(\w{4}-){7}/, "sheet-print"),
-    /on paper/,
-  );
-  await page.emulateMedia({ media: "screen" });
-  await live.confirmSheet(page);
+  await waitForText(page, new RegExp(`to your sheet ${formatAccountId(account)}`));
+  await tapControl(page, "It is on my sheet");
   await waitForText(page, /You hold no grain/);
   await live.client.checkAccountKeys(account, keys.key, keys.recovery_key);
   assert.deepEqual(await readStoredIdentity(page), [
@@ -158,7 +150,7 @@ async function refuseForeignAccounts(): Promise<void> {
     await waitForText(page, expected);
   }
   await live.enterAccount(page, await live.openAccount(keys));
-  await waitForText(page, /Your recovery sheet/);
+  await waitForText(page, /Add your account to your sheet/);
 }
 
 async function recoverAccount(): Promise<void> {
@@ -307,7 +299,7 @@ async function issueTicketsOnce(): Promise<void> {
   await waitForText(first.page, /It differs in: issued to, quantity/);
   await live.enterTicket(second.page, `${prefix}-3`, 42, "5000");
   await tapControl(second.page, "Confirm");
-  await waitForText(second.page, /Not done.*daily amount/);
+  await waitForText(second.page, /Not done.*daily amount or the warehouse’s quota of receipts/);
   await runCommand(0, "delegate", "remove", `--delegate-key=${first.key}`);
   await live.enterTicket(first.page, `${prefix}-4`, 42);
   await tapControl(first.page, "Confirm");

@@ -200,6 +200,45 @@ async function sellWithWrongClock(errorMs: number): Promise<void> {
   await waitForText(page, SOLD);
 }
 
+async function sellOfflineWithFastClock(): Promise<void> {
+  const { page, ids } = await live.enrolFarmer(1);
+  const [context, sent] = [page.context(), live.watchRequests(page.context())];
+  await page.addInitScript("{ const now = Date.now; Date.now = () => now() + 180_000; }");
+  await page.reload();
+  await reviewSale(page, ids[0], "100");
+  await context.setOffline(true);
+  await tapControl(page, "Confirm");
+  await page.waitForTimeout(6_000);
+  await context.setOffline(false);
+  // On a slow machine, the client's timeout ends first, and nothing is signed.
+  if (!SOLD.test(await waitForText(page, new RegExp(`${SOLD.source}|registry does not answer`))))
+    await tapControl(page, "Confirm");
+  await waitForText(page, SOLD);
+  assert.equal(sent.size, 1);
+}
+
+async function returnAfterSale(): Promise<void> {
+  const { page, ids } = await live.enrolFarmer(1);
+  await reviewSale(page, ids[0], "100");
+  await tapControl(page, "Confirm");
+  await waitForText(page, SOLD);
+  await page.goBack();
+  await waitForText(page, /My grain.*Corn 900 bu/);
+  await page.goto(`${live.WALLET_URL}#sell/${ids[0]}`);
+  assert.doesNotMatch(await waitForText(page, /Split into new receipts/), /Try again/);
+}
+
+async function adviseEarly(): Promise<void> {
+  const { page, ids } = await live.enrolFarmer(1);
+  await reviewSale(page, ids[0]);
+  await page.route(SUBMISSION_URL, (route) => route.abort());
+  await tapControl(page, "Confirm");
+  await waitForText(page, /Asking the registry/);
+  // The timers of one page fire in the order of their deadlines.
+  await page.evaluate("new Promise((resolve) => setTimeout(resolve, 3_100))");
+  assert.match(await page.locator("main").innerText(), /Do not repeat it|Not done/);
+}
+
 void describe("wallet under faults", { concurrency: true }, () => {
   test("resolve a lost answer in a new tab, and send nothing else meanwhile", resolveLostAnswer);
   test("report a request that never arrived only after its expiry", expireUnsentRequest);
@@ -210,6 +249,9 @@ void describe("wallet under faults", { concurrency: true }, () => {
   test("show no fact if every operator forges it", showNoForgedFact);
   test("sell with a clock that is a day slow", () => sellWithWrongClock(-86_400_000));
   test("sell with a clock that is a day fast", () => sellWithWrongClock(86_400_000));
+  test("sell across a lost connection with a fast clock", sellOfflineWithFastClock);
+  test("advise against a repetition within seconds", adviseEarly);
+  test("return to the list of grain after a sale", returnAfterSale);
   test("refuse to run from a file", async () => {
     const page = await live.openPhone();
     await page.goto(pathToFileURL(process.env.WALLET_FILE ?? "").href);

@@ -150,9 +150,14 @@ export async function waitForText(page: Page, expected: RegExp, screenshotName?:
   return text;
 }
 
-/** Creates a farmer's wallet, and returns the public keys of its enrolment link. */
+/** Creates a farmer's wallet, and returns its recovery code and the keys of its enrolment link. */
 export async function createWallet(page: Page) {
   await tapControl(page, "Create my wallet");
+  const code = await confirmSheet(page);
+  return { code, ...(await readEnrolment(page)) };
+}
+
+export async function readEnrolment(page: Page) {
   const link = await page.getByLabel("Enrolment link").inputValue();
   const [, key = "", recovery_key = ""] = /#enrol\/(\w+)\.(\w+)/.exec(link) ?? [];
   return { link, keys: { key, recovery_key } };
@@ -187,10 +192,11 @@ export async function issueReceipt(holder: number, number = randomUUID().slice(0
 /** Returns an enrolled farmer's phone, with `receiptCount` receipts of `issueReceipt`. */
 export async function enrolFarmer(receiptCount: number) {
   const page = await openPhone();
-  const account = await openAccount((await createWallet(page)).keys);
+  const { keys, code } = await createWallet(page);
+  const account = await openAccount(keys);
   await enterAccount(page, account);
   const ids = await Promise.all(Array.from({ length: receiptCount }, () => issueReceipt(account)));
-  const code = await confirmSheet(page);
+  await tapControl(page, "It is on my sheet");
   await waitForText(page, /My grain/);
   return { page, account, code, ids };
 }
@@ -253,6 +259,25 @@ export async function selectFile(page: Page, buttonName: string, path: string): 
     tapControl(page, buttonName),
   ]);
   await chooser.setFiles(path);
+}
+
+export async function draftDeal(...words: string[]): Promise<string> {
+  const path = createPath(".json");
+  await runCommand(undefined, "deal", "draft", `--output=${path}`, ...words);
+  return path;
+}
+
+export async function openDeal(page: Page, path: string): Promise<void> {
+  await page.goto(`${WALLET_URL}#deals`);
+  await selectFile(page, "Open a deal file", path);
+}
+
+export async function saveDeal(page: Page, path: string): Promise<void> {
+  const [download] = await Promise.all([
+    page.waitForEvent("download"),
+    tapControl(page, "Save the signed file"),
+  ]);
+  await download.saveAs(path);
 }
 
 /** Makes every camera of the browser see the QR code of `page`, slightly turned. */

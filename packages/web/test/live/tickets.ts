@@ -1,0 +1,42 @@
+/** A clerk's tickets with similar numbers, invalid fields and late results. */
+
+import assert from "node:assert/strict";
+import { describe, test } from "node:test";
+
+import * as live from "./harness.js";
+import { enterTicket, fillFields, tapControl, waitForText } from "./harness.js";
+
+async function refuseInvalidFields(): Promise<void> {
+  const { page, key } = await live.enrolClerk();
+  await enterTicket(page, "\u200b", 42);
+  assert.match(await waitForText(page, /Check your entry|Before you/), /Enter the ticket number/);
+  await fillFields(page, { "Ticket number": "B-1", Date: "1027-01-10" });
+  await tapControl(page, "Review");
+  assert.match(await waitForText(page, /Enter the date|Before you/), /Enter the date/);
+  await live.runCommand(0, "delegate", "remove", `--delegate-key=${key}`);
+  await page.goto(`${live.WALLET_URL}#`);
+  await waitForText(page, /This device cannot sign/);
+}
+
+async function keepFormAfterLateResult(): Promise<void> {
+  const { page } = await live.enrolClerk();
+  await enterTicket(page, "C-1", 42);
+  await waitForText(page, /Before you confirm/);
+  let releaseCalls = () => {};
+  const barrier = new Promise<void>((resolve) => (releaseCalls = resolve));
+  await page.route(/\/numbers/, (route) => barrier.then(() => route.continue()));
+  await tapControl(page, "Confirm");
+  await page.goBack();
+  await tapControl(page, "Issue a scale ticket");
+  await fillFields(page, { "Ticket number": "C-2" });
+  releaseCalls();
+  await waitForText(page, /ticket C-1 Done.*Net amount/);
+  assert.equal(await page.getByLabel("Ticket number").inputValue(), "C-2");
+  await page.reload();
+  await waitForText(page, /Last request Issue of .*ticket C-1 Done/);
+}
+
+void describe("wallet", { concurrency: true }, () => {
+  test("refuse an invisible number, an ancient date and a removed key", refuseInvalidFields);
+  test("keep the next form when a result arrives late", keepFormAfterLateResult);
+});
