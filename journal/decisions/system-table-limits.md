@@ -6,7 +6,7 @@ Records had limits only for each account. The 20,000 accounts of one warehouse c
 operator ran out of memory. With 800 million receipts, 0.6 GiB of the 8 GiB target are free.
 
 A single total would let that warehouse stop all deals of the others. A guarantee for every account does not fit: 4 million
-accounts leave about 100 bytes each, and a record takes several times as much.
+accounts leave about 100 bytes each, and a record takes about 700 (31 MB of resident memory for 44,090 records, one run).
 
 ## Options
 

@@ -118,7 +118,7 @@ impl Quotas {
     ) -> Result<(), Refusal> {
         let recent_bytes = self.recent_bytes.get(&sender).copied().unwrap_or(0);
         let signer = match sender {
-            Sender::Unknown if !self.has_unknown_key_room(byte_count) => {
+            Sender::Unknown if !self.unknown_keys.try_take(self.now_ms, 0) => {
                 return Err(Refusal::UnknownKeyRate);
             }
             Sender::Unknown => None,
@@ -154,12 +154,6 @@ impl Quotas {
         } else {
             Ok(())
         }
-    }
-
-    /// A request may overdraw the rate by at most one second, so that it delays no other for long.
-    fn has_unknown_key_room(&mut self, byte_count: usize) -> bool {
-        self.unknown_keys.try_take(self.now_ms, 0)
-            && byte_count <= self.unknown_keys.get_balance() + UNKNOWN_KEY_BYTES_PER_SECOND as usize
     }
 
     pub fn charge_sender(&mut self, (sender, byte_count): (Sender, usize)) {

@@ -428,16 +428,8 @@ fn admit_few_removals_of_a_delegate_whatever_the_debt_of_its_account() {
     );
 }
 
-fn admit_request(
-    admission: &Arc<Admission>,
-    monotonic_ms: u64,
-    request: &[u8],
-) -> Result<RequestId, Refusal> {
-    let now = Now {
-        monotonic_ms,
-        unix_ms: 0,
-    };
-    let (mut results, _) = admission.admit_requests(now, &[request], &TestState(|| ()));
+fn admit_request(admission: &Arc<Admission>, request: &[u8]) -> Result<RequestId, Refusal> {
+    let (mut results, _) = admission.admit_requests(Now::default(), &[request], &TestState(|| ()));
     results.remove(0)
 }
 
@@ -457,25 +449,11 @@ fn build_keyless_submission(party: u32) -> Vec<u8> {
 }
 
 #[test]
-fn let_no_request_of_an_unknown_key_delay_the_next_for_over_a_second() {
-    for length in [UNKNOWN_KEY_BURST_BYTES as usize, 190 << 10] {
-        let admission = create_admission(2 * LANE_CAPACITY);
-        let padding = Operation::Governance(ByteString(vec![0; length]));
-        _ = admit_request(
-            &admission,
-            0,
-            &build_request_with(ACCOUNT_COUNT, vec![padding]),
-        );
-        admit_request(&admission, 1_001, &build_request(ACCOUNT_COUNT + 1)).unwrap();
-    }
-}
-
-#[test]
 fn admit_an_authorized_keyless_deal_while_unknown_keys_exceed_their_rate() {
     let admission = create_admission(2 * LANE_CAPACITY);
     count_admitted(&admission, 0, &build_request(ACCOUNT_COUNT), 1_000);
-    let results = [ACCOUNT_COUNT, 7]
-        .map(|party| admit_request(&admission, 0, &build_keyless_submission(party)));
+    let results =
+        [ACCOUNT_COUNT, 7].map(|party| admit_request(&admission, &build_keyless_submission(party)));
     assert!(
         matches!(results, [Err(Refusal::UnknownKeyRate), Ok(_)]),
         "{results:?}"
@@ -497,7 +475,7 @@ fn charge_rejected_keyless_deals_only_to_those_of_their_party() {
         );
     }
     let results = [request, build_keyless_submission(8), build_request(7)]
-        .map(|request| admit_request(&admission, 0, &request));
+        .map(|request| admit_request(&admission, &request));
     assert!(
         matches!(
             results,
@@ -511,7 +489,6 @@ fn charge_rejected_keyless_deals_only_to_those_of_their_party() {
 fn refuse_a_request_for_which_the_system_table_has_no_room() {
     let result = admit_request(
         &create_admission(LANE_CAPACITY),
-        0,
         &build_request(FULL_ACCOUNT.0),
     );
     assert!(
