@@ -201,7 +201,8 @@ mod tests {
 
     #[test]
     fn keep_each_reserve_until_many_payers_have_used_theirs() {
-        let pools: [(fn(u32) -> Payer, _, _, _); 3] = [
+        type BuildPayer = fn(u32) -> Payer;
+        let pools: [(BuildPayer, _, _, _); 3] = [
             (|id| Payer::Authority(AccountId(id)), 2, 49_152, 112),
             (|id| Payer::Deals(AccountId(id)), 4, 32_768, 128),
             (|id| Payer::Locks(SiteId(id)), 682, 128, 96),
