@@ -1,6 +1,6 @@
-# Three limits of recovery that need more than `f` faults
+# Limits of recovery
 
-An operator that has lost or restored its data counts as faulty. Each case below needs more than `f` such members, so it stays a documented limit.
+An operator that has lost or restored its data counts as faulty. Each limit below needs more than `f` such members, or looks to the operator like another case.
 
 ## A faulty member leads an absent operator to an abandoned block
 
@@ -17,6 +17,11 @@ Refusing would stop every operator that returns to such a committee. After a dec
 
 A member signs a handover only while it holds the final block and its ancestors. If over a third have signed and no data holds that block, over a third have lost their data.
 Storing the block beside its record would not help, because its ancestors are lost with the log. Whether the next committee has taken over shows only in its own reports, which `draft` checks.
+
+## A reboot between `endorse` and `apply`
+
+That reboot loses the confirmation that the document would give, and repeating `endorse` does not renew it. The operator cannot tell it from a restore of a copy that was taken between the two commands, after which it may have signed for long.
+The members confirm it as after any reboot. If too few can, a further document does.
 
 ## Not a limit: two lost vote logs of four
 

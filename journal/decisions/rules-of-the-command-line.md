@@ -167,6 +167,7 @@ It starts after a random delay of up to 15 s, so that operators do not remove la
 | `epoch-foreign-N.secret` | another operator's file that was found in place of the node's own; the node never erases it | none |
 | `signed-block.public` | the last block on which its shares rest, which guards against restored backups; no secret | never |
 | `handover.public` | what a removed operator has handed over; no secret | never |
+| `addresses.public` | the peer addresses from before a restart with a loss; no secret | never |
 | `restart.public` | the last restart document that it endorsed or applied; no secret | never |
 | `committee.public` | the group key, the current and former operators and a block of the current epoch, for a rebuild from an empty or old disk; no secret | not needed |
 
