@@ -4,8 +4,6 @@ use vidalia_node::{admin::Diagnostics, config::Config};
 use vidalia_replica::Status;
 use vidalia_types::{BlsPublicKey, get_fault_limit};
 
-use super::status::join_items;
-
 /// The subject of a fault, which names a row of `status` and a check of `doctor`, and its description.
 pub type Fault = (&'static str, String);
 
@@ -68,12 +66,13 @@ fn describe_clock_step(status: &Status) -> Option<String> {
 /// peers than can be faulty.
 fn describe_duplicate(diagnostics: &Diagnostics) -> Option<String> {
     let peers = &diagnostics.peers;
-    let reporters = Vec::from_iter(peers.keys().filter(|id| peers[id].reports_duplicate));
+    let reporters = peers.keys().filter(|id| peers[id].reports_duplicate);
+    let reporters = Vec::from_iter(reporters.map(ToString::to_string));
     (reporters.len() > get_fault_limit(peers.len() + 1)).then(|| {
         format!(
             "a second process runs as operator {}, say operators {}; stop one of the two",
             diagnostics.status.operator,
-            join_items(reporters)
+            reporters.join(", ")
         )
     })
 }
