@@ -39,7 +39,9 @@ impl OperationInput {
     fn build_action(&self) -> Result<Action, String> {
         use OperationKind::*;
 
-        Ok(match (self.kind, self.to, &self.amounts) {
+        // Generated clients send an empty list for an unset one.
+        let amounts = self.amounts.as_ref().filter(|amounts| !amounts.is_empty());
+        Ok(match (self.kind, self.to, amounts) {
             (Transfer, Some(to), None) => Action::Transfer(to),
             (Pledge, Some(to), None) => Action::Pledge(to),
             (Release, None, None) => Action::Release,
@@ -57,7 +59,7 @@ impl OperationInput {
             }
             (Split, ..) => {
                 return Err(format!(
-                    "a split needs at most {MAX_SPLIT_PARTS} `amounts`, and has no `to`"
+                    "a split needs 1 to {MAX_SPLIT_PARTS} `amounts`, and has no `to`"
                 ));
             }
             (Release | Enforce | Cancel, ..) => {

@@ -102,6 +102,8 @@ pub struct CommodityTotal {
     quantity: String,
     unit: String,
     kg: String,
+    /// The sum of the amounts that were written in each unit.
+    by_unit: std::collections::BTreeMap<String, String>,
 }
 
 pub type TotalsSchema = std::collections::BTreeMap<String, CommodityTotal>;

@@ -122,7 +122,7 @@ impl RouteList {
         self.add_route(("POST /v1/deals/sign", "signDeal"), deals::add_signatures,
             "Add signatures to a deal file, and prepare the lock that it requires");
         self.add_route(("POST /v1/deals/submit", "submitDeal"), deals::submit_deal,
-            "Commit a signed deal without a key; safe to repeat. Operators admit few of these a second");
+            "Commit a signed deal without a key; safe to repeat");
         self.add_route(("POST /v1/deals/prepare-submission", "prepareSubmission"), deals::prepare_submission,
             "Build the request with which any account commits a signed deal");
         self.add_route(("POST /v1/deals/prepare-withdrawal", "prepareWithdrawal"), deals::prepare_withdrawal,

@@ -88,6 +88,8 @@ impl Document {
         let content = build_content::<T>(&mut self.generator);
         self.root["webhooks"][name]["post"] = json!({
             "description": description,
+            // Without a tag, a generator overwrites the class of the untagged routes with this one.
+            "tags": ["events"],
             "security": [],
             "requestBody": {"required": true, "content": content},
             "responses": {"2XX": {"description": "The receiver has stored the event"}},

@@ -39,7 +39,8 @@ pub struct WebhookEvent {
     r#type: EventType,
     webhook: WebhookName,
     account: AccountId,
-    /// Counts the events of the webhook from 1. A repeated event has the same `webhook-id` and body.
+    /// Counts the events of the webhook from 1, and returns to an earlier value after a restore of the
+    /// state directory. Only `webhook-id` identifies an event: a repetition has the same one and body.
     sequence: u64,
     #[serde(flatten)]
     page: AccountPage,
@@ -72,7 +73,9 @@ async fn store_next_event(client: &Client, webhook: &Webhook, stored: StoredWebh
             let has_event = !page.changes.is_empty() || !page.site_changes.is_empty();
             (stored.cursor, stored.height) =
                 (format_cursor(&registry_id, &cursor), Some(page.height));
-            stored.pending_event = has_event.then(|| format_event(EventType::Changes, page));
+            if has_event {
+                stored.set_pending_event(format_event(EventType::Changes, page));
+            }
             stored.is_loss_reported = false;
         })?,
         // The cursor stays, because operators with that history may return.
@@ -83,7 +86,7 @@ async fn store_next_event(client: &Client, webhook: &Webhook, stored: StoredWebh
                     has_more: true,
                     ..AccountPage::default()
                 };
-                stored.pending_event = Some(format_event(EventType::CursorLost, page));
+                stored.set_pending_event(format_event(EventType::CursorLost, page));
                 stored.is_loss_reported = true;
             })?
         }

@@ -42,7 +42,7 @@ pub struct StoredWebhook {
     format_version: u8,
     pub account: AccountId,
     pub destination: Destination,
-    /// Random, so that a webhook that is created again repeats no event id.
+    /// Random for each event, because `delivered_count` repeats after a restore of this file.
     pub id_prefix: String,
     pub delivered_count: u64,
     /// The body of the next event. It is stored before it is sent, so every attempt has the same one.
@@ -60,13 +60,19 @@ impl StoredWebhook {
             format_version: WEBHOOK_FILE_VERSION,
             account,
             destination,
-            id_prefix: format!("{:032x}", rand::random::<u128>()),
+            id_prefix: String::new(),
             delivered_count: 0,
             pending_event: None,
             cursor,
             height: None,
             is_loss_reported: false,
         }
+    }
+
+    /// Makes `body` the next event, under an id that no other event has had.
+    pub fn set_pending_event(&mut self, body: String) {
+        self.id_prefix = format!("{:032x}", rand::random::<u128>());
+        self.pending_event = Some(body);
     }
 
     pub fn load_file(path: &Path) -> Result<Self, FileError> {
