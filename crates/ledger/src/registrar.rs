@@ -4,8 +4,8 @@
 
 use vidalia_types::{
     AccountId, Act, Appointment, Cause, Disposal, DisposalKind, Hash, Hold, LEDGER_ACCOUNT,
-    MAX_REGISTRAR_RECORDS, Operation, OrderCause, OrderStep, Outcome, PublicKey, ReceiptId,
-    RegistrarAction, Rekey, SystemKey, SystemRecord, VersionedReceipt,
+    MAX_REGISTRAR_RECORDS, Operation, OrderCause, OrderStep, Outcome, ProtocolVersion, PublicKey,
+    ReceiptId, RegistrarAction, Rekey, SystemKey, SystemRecord, VersionedReceipt,
 };
 
 use crate::{
@@ -266,13 +266,19 @@ impl Tables {
     }
 
     /// Cancels each pending transfer, voiding and change of keys. Without an appointment, it makes
-    /// the lift of each hold due.
+    /// the lift of each hold due. From protocol version 5, feeds get a derived request for each
+    /// cancellation that fits the block.
     pub(crate) fn cancel_pending_acts(&mut self) {
         let is_dismissed = self.extensions.table.find_appointment().is_none();
         for record in self.extensions.table.list_order_records() {
-            if let SystemRecord::Rekey(Rekey { account, .. }) = record {
+            let should_derive = self.rules.has_version(ProtocolVersion::V5)
+                && self.extensions.check_inner_bytes(0).is_ok();
+            if let SystemRecord::Rekey(Rekey { account, order, .. }) = record {
                 self.extensions.table.remove_record(record.get_key());
                 self.restore_recovery_key(account);
+                if should_derive {
+                    self.derive_rotation((OrderStep::RekeyCancellation, None), (order, account));
+                }
             } else if let SystemRecord::Hold(hold) = record {
                 let is_lifted = |disposal: Disposal| disposal.kind == DisposalKind::Lift;
                 let disposal =
@@ -284,6 +290,10 @@ impl Tables {
                 if disposal != hold.disposal {
                     let record = SystemRecord::Hold(Hold { disposal, ..hold });
                     self.extensions.table.store_record(record);
+                    if should_derive && disposal.is_none() {
+                        // It fails, without a change, only if the receipt has too few versions left.
+                        _ = self.hold_receipt(hold.order, hold.receipt, None);
+                    }
                 }
             }
         }

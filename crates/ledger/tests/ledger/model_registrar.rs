@@ -25,23 +25,28 @@ impl RegistrarTables {
         .chain(self.rekeys.values().copied().map(SystemRecord::Rekey))
         .chain(self.holds.values().copied().map(SystemRecord::Hold))
     }
+}
 
+impl Tables {
     pub fn replace_appointment(&mut self, appointment: Option<Appointment>) {
-        self.rekeys.clear();
-        for hold in self.holds.values_mut() {
+        for (account, rekey) in std::mem::take(&mut self.registrar.rekeys) {
+            self.derive_rotation(OrderStep::RekeyCancellation, rekey.order, account, None);
+        }
+        for (id, hold) in self.registrar.holds.clone() {
             let lift = Disposal {
                 kind: DisposalKind::Lift,
                 to: hold.holder,
                 due_ms: 0,
             };
-            hold.disposal =
-                Some(lift).filter(|_| appointment.is_none() || hold.disposal == Some(lift));
+            if appointment.is_none() {
+                self.registrar.holds.get_mut(&id).unwrap().disposal = Some(lift);
+            } else if hold.disposal.is_some_and(|disposal| disposal != lift) {
+                self.hold_receipt(id, hold.order, None).unwrap();
+            }
         }
-        self.appointment = appointment;
+        self.registrar.appointment = appointment;
     }
-}
 
-impl Tables {
     pub fn apply_act(&mut self, Act { order, action }: Act) -> Result<(), Outcome> {
         let appointment = self.registrar.appointment.clone().unwrap();
         let due_ms = self.system.now_ms + appointment.delay_ms;

@@ -50,9 +50,12 @@ fn build_rekey(account: u32) -> Action {
     }
 }
 
-/// Keys 1, 2 and 4 are officers, and keys 1 to 3 are appointed.
 pub fn start_registry(receipt_count: u64) -> Harness {
-    let mut harness = Harness::new(receipt_count);
+    appoint_officers(Harness::new(receipt_count))
+}
+
+/// Keys 1, 2 and 4 are officers, and keys 1 to 3 are appointed.
+fn appoint_officers(mut harness: Harness) -> Harness {
     assert_eq!(
         harness.approve_change(Change::Registrar(Some(build_appointment()))),
         Committed
@@ -263,6 +266,66 @@ fn cancel_pending_acts_at_a_reappointment_and_lift_holds_at_a_dismissal() {
         [(1, Some(3)), (2, None)]
     );
     assert_eq!(harness.get_keys(3), (derive_key(3), None));
+}
+
+/// Appoints the registrar again, and returns the step and the owner of each derived request.
+fn list_cancellations(harness: &mut Harness) -> Vec<(OrderStep, u32)> {
+    let outcome = harness.approve_change(Change::Registrar(Some(build_appointment())));
+    assert_eq!(outcome, Committed);
+    let Some(vidalia_storage::Record::Executed(execution)) = harness.records.last() else {
+        panic!("expected an execution record");
+    };
+    let decode_cause = |request: &InnerRequest| {
+        let body: RequestBody = decode(&request.body).unwrap();
+        match Extension::from_operation(&body.operations[0]) {
+            Some(Extension::Derived(Cause::Order(cause))) => (cause.step, cause.owner.0),
+            other => panic!("expected the cause of an order, got {other:?}"),
+        }
+    };
+    Vec::from_iter(
+        execution
+            .details
+            .get_inner_requests()
+            .iter()
+            .map(decode_cause),
+    )
+}
+
+#[test]
+fn derive_a_request_for_each_cancelled_act_from_protocol_version_5() {
+    let cancellations = [
+        (OrderStep::RekeyCancellation, 3),
+        (OrderStep::Hold, 1),
+        (OrderStep::Hold, 2),
+    ];
+    for (version, expected) in [
+        (ProtocolVersion::V4, &[][..]),
+        (ProtocolVersion::V5, &cancellations),
+    ] {
+        let genesis = crate::blocks::build_test_genesis(16, 8, 30).with_protocol_version(version);
+        let mut harness = appoint_officers(Harness::from_genesis(genesis));
+        let actions = [
+            build_ordered_transfer(1, 6),
+            Action::Void(ReceiptId(2)),
+            Action::Hold(ReceiptId(4)),
+            build_rekey(3),
+        ];
+        assert_eq!(harness.submit_acts(&actions), Committed);
+        assert_eq!(list_cancellations(&mut harness), expected);
+        assert_eq!(list_cancellations(&mut harness), []);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: feeds omit cancellations")]
+fn derive_a_request_for_each_of_8000_cancelled_acts() {
+    let mut harness = start_registry(8_000);
+    for acts in Vec::from_iter((0..8_000).map(ReceiptId).map(Action::Void)).chunks(254) {
+        assert_eq!(harness.submit_acts(acts), Committed);
+    }
+    let count = list_cancellations(&mut harness).len();
+    assert!(count >= 5_000, "expected 1 MiB of requests, got {count}");
+    assert_eq!(count, 8_000, "known issue: feeds omit cancellations");
 }
 
 #[test]

@@ -26,8 +26,8 @@ impl Workload {
         });
         let tables = &mut self.model.tables;
         tables.begin_block(harness.get_next_height(), harness.now_ms + PERIOD_MS);
+        tables.replace_appointment(appointment.clone());
         tables.system.inner_results.clear();
-        tables.registrar.replace_appointment(appointment.clone());
         let outcome = harness.approve_change(Change::Registrar(appointment));
         assert_eq!(outcome, Outcome::Committed);
         tables.assert_heads(harness.ledger.get_summary());

@@ -37,6 +37,8 @@ pub struct AuthorityState {
 #[derive(Default)]
 pub struct AuthorityModel {
     pub state: AuthorityState,
+    /// From protocol version 5, which a simulated registry has only from its genesis.
+    pub renews_cancelled_holds: bool,
     /// The state before each block, in the order of their heights.
     history: Vec<(Height, AuthorityState)>,
 }
@@ -65,7 +67,13 @@ impl AuthorityModel {
         let state = &mut self.state;
         if block.find_exclusion().is_some() {
             state.rekeys.clear();
-            (state.holds.values_mut()).for_each(|hold| hold.disposal = None);
+            for (id, hold) in &mut state.holds {
+                if hold.disposal.take().is_some() && self.renews_cancelled_holds {
+                    let mut held = holdings.get_holding(*id, block.height).expect("it is held");
+                    held.version += 2;
+                    holdings.push_holding(*id, block.height, held);
+                }
+            }
         }
         for (account, _) in state
             .rekeys

@@ -95,6 +95,9 @@ impl Checker {
         let rotten = scenario
             .list_disturbed_operators(|kind| matches!(kind, DisturbanceKind::BitRot { .. }));
         let rolled_back = &rotten | &scenario.list_operators(|fault| is_rollback(&fault.kind));
+        let mut chain = Chain::new(&genesis.test_state.unwrap_or(TEST_STATE));
+        chain.deals.authorities.renews_cancelled_holds =
+            scenario.setup.protocol_version >= vidalia_types::ProtocolVersion::V5;
         Self {
             registry_id: genesis.compute_registry_id(),
             scheme,
@@ -106,7 +109,7 @@ impl Checker {
                 | &scenario.list_operators(|fault| fault.kind == FaultKind::Wipe),
             rolled_back,
             group_key: None,
-            chain: Chain::new(&genesis.test_state.unwrap_or(TEST_STATE)),
+            chain,
             statements: Statements::default(),
             checkpoints: BTreeMap::new(),
             first_period: None,

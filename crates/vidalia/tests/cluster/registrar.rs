@@ -120,6 +120,42 @@ async fn hold_only_with_two_appointed_officers_until_the_dismissal() {
 }
 
 #[tokio::test]
+async fn show_acts_that_an_appointment_cancels_in_the_feed_and_the_title() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    appoint_registrar(&cluster, "14d");
+    workspace.check_command("keygen --output heir", 0);
+    commit_act(&cluster, "transfer --receipt 7 --to 8");
+    commit_act(&cluster, "rekey --account 7 --new-key heir");
+    let keys = [1, 2].map(|id| vidalia_crypto::derive_test_account_key(AccountId(id)));
+    let keys = keys.map(|key| key.get_public_key().to_string()).join(",");
+    approve_change(
+        &cluster,
+        &format!("registrar --account 9 --keys {keys} --delay 14d"),
+    );
+    let list_causes = |command| {
+        let report = workspace.check_read(command, 0);
+        let changes = report["changes"].as_array().unwrap().iter();
+        let mut causes = Vec::from_iter(changes.map(|change| change["cause"].clone()));
+        causes.dedup();
+        causes
+    };
+    assert_eq!(
+        list_causes("changes --account 7"),
+        [
+            "transfer_notice",
+            "rekey_notice",
+            "rekey_cancellation",
+            "hold"
+        ]
+    );
+    assert_eq!(
+        list_causes("title --receipt 7"),
+        ["transfer_notice", "hold"]
+    );
+}
+
+#[tokio::test]
 async fn transfer_void_and_rekey_after_the_delay_and_name_the_causes() {
     let cluster = TestCluster::start().await;
     let (workspace, client) = (&cluster.workspace, cluster.create_client());
