@@ -11,6 +11,8 @@ use crate::timing::Timing;
 
 /// A member sheds its clients if its delay is this many times the `f + 1`-th longest report.
 const MAX_DELAY_FACTOR: u64 = 2;
+/// Time without an execution, as in a halt, after which the average no longer describes the machine.
+const MEAN_LIFETIME_MS: u64 = 5_000;
 
 #[derive(Default)]
 pub(crate) struct ExecutionDelay {
@@ -18,6 +20,7 @@ pub(crate) struct ExecutionDelay {
     commits_ms: VecDeque<u64>,
     /// A moving average of the time from a commit to its execution.
     mean_ms: u64,
+    last_execution_ms: u64,
     shedding_until_ms: u64,
 }
 
@@ -29,8 +32,16 @@ impl ExecutionDelay {
     /// Records that all but the newest `unexecuted_count` blocks are executed.
     pub fn record_execution(&mut self, now_ms: u64, unexecuted_count: usize) {
         while self.commits_ms.len() > unexecuted_count {
-            self.mean_ms = (3 * self.mean_ms + self.get_wait_ms(now_ms)) / 4;
+            self.mean_ms = (3 * self.get_mean_ms(now_ms) + self.get_wait_ms(now_ms)) / 4;
+            self.last_execution_ms = now_ms;
             self.commits_ms.pop_back();
+        }
+    }
+
+    fn get_mean_ms(&self, now_ms: u64) -> u64 {
+        match now_ms < self.last_execution_ms + MEAN_LIFETIME_MS {
+            true => self.mean_ms,
+            false => 0,
         }
     }
 
@@ -41,7 +52,7 @@ impl ExecutionDelay {
 
     /// Returns `Progress::execution_delay_ms`.
     pub fn get_delay_ms(&self, now_ms: u64) -> u16 {
-        u16::try_from(self.mean_ms.max(self.get_wait_ms(now_ms))).unwrap_or(u16::MAX)
+        u16::try_from(self.get_mean_ms(now_ms).max(self.get_wait_ms(now_ms))).unwrap_or(u16::MAX)
     }
 
     /// Returns whether this operator sheds its clients, given the delays that its peers report.
@@ -94,6 +105,20 @@ mod tests {
             let is_in_minority = slow_count <= FAULT_LIMIT;
             let expected = [is_in_minority, is_in_minority, slow_count == 0];
             assert_eq!(actual, expected, "{slow_count} slow peers");
+        }
+    }
+
+    #[test]
+    fn stop_shedding_in_a_halt_unless_a_block_awaits_execution() {
+        let timing = Timing::new(&Parameters::default());
+        for unexecuted_count in [0, 1] {
+            let mut delay = ExecutionDelay::default();
+            delay.record_commit(0);
+            delay.record_commit(0);
+            delay.record_execution(4_000, unexecuted_count);
+            let actual = [4_000, 30_000]
+                .map(|now_ms| delay.update_shedding(&timing, now_ms, 2, repeat_n(20, 3)));
+            assert_eq!(actual, [true, unexecuted_count == 1]);
         }
     }
 }

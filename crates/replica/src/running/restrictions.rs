@@ -14,7 +14,7 @@ impl RecoveryProgress {
         let last_ended = Period(Period::from_timestamp(now.unix_ms).0.saturating_sub(1));
         // A `min_period` after `last_ended` stems from a clock that has since been set back.
         if is_behind || !self.has_caught_up || last_ended < self.min_period {
-            self.min_period = last_ended;
+            (self.min_period, self.min_period_update_ms) = (last_ended, now.monotonic_ms);
             // The history of an operator that prunes is complete without the missed checkpoints.
             if host.settings.should_prune_history {
                 host.frontend.publish_first_tracked_period(last_ended);
@@ -68,6 +68,9 @@ impl Running {
         let has_started_in_halt = !self.recovery.has_caught_up
             && (self.recovery.level_since_ms)
                 .is_some_and(|since_ms| now.monotonic_ms >= since_ms + HALT_DETECTION_MS);
+        // In a halt, `min_period` is never signed. Any earlier checkpoint is overdue by this time.
+        let is_min_period_expired =
+            now.monotonic_ms >= self.recovery.min_period_update_ms + HALT_DETECTION_MS;
         let committee = self.governance.get_committee();
         let has_share = (host.ceremony.get_keys()).is_some_and(|keys| keys.share.is_some());
         let is_member = committee.find_index(host.local.id).is_some();
@@ -97,7 +100,7 @@ impl Running {
                 .chain(host.guard.list_restrictions(view_id))
                 .collect(),
             block_timestamp_ms,
-            min_period: if has_started_in_halt {
+            min_period: if has_started_in_halt || is_min_period_expired {
                 Period(0)
             } else {
                 self.recovery.min_period

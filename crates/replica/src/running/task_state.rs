@@ -41,6 +41,8 @@ pub(super) struct RecoveryProgress {
     pub level_since_ms: Option<u64>,
     /// See `ServingConditions::Running`.
     pub min_period: Period,
+    /// When `min_period` was last assigned.
+    pub min_period_update_ms: u64,
     /// Until when `Frontend::is_saturated` holds.
     pub saturation_end_ms: u64,
 }

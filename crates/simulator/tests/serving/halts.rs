@@ -1,6 +1,7 @@
 //! Evidence that stays available while no block commits.
 
-use vidalia_replica::{AcknowledgmentLookup, Capability};
+use vidalia_replica::{AcknowledgmentLookup, Capability, Message};
+use vidalia_simulator::Delivery;
 use vidalia_types::{Height, Now};
 
 use crate::*;
@@ -127,5 +128,29 @@ fn report_no_signing_while_the_core_is_stalled() -> Result<(), Violation> {
         });
         assert_eq!([status.signing, status.is_ready], [expected; 2]);
     }
+    Ok(())
+}
+
+#[test]
+fn name_the_latest_checkpoint_after_a_restart_in_a_signing_outage() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let mut cluster = Cluster::open(&scenario)?;
+    cluster.run_for(3_000)?;
+    cluster.set_filter(|envelope| match envelope.message {
+        Message::Signing(_) => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    cluster.run_for(6_000)?;
+    cluster.stop_operator(OBSERVER);
+    cluster.start_operator(OBSERVER)?;
+    cluster.run_for(15_000)?;
+    let frontend = cluster.get_frontend(OBSERVER).unwrap();
+    let state = frontend.get_serving_state(Now {
+        monotonic_ms: 0,
+        unix_ms: cluster.get_unix_ms(),
+    });
+    let actual = state.check_capability(Capability::ReadLatestCheckpoint);
+    assert_eq!(actual, Ok(()));
+    assert!(!state.has_capability(Capability::ProveLatest));
     Ok(())
 }
