@@ -63,6 +63,26 @@ impl LedgerReader {
             .collect())
     }
 
+    /// Like `get_receipt` for each of `ids`, all in the state after one block.
+    pub fn get_receipts(&self, ids: &[ReceiptId]) -> LedgerResult<Vec<Option<Receipt>>> {
+        let mut receipts = Vec::with_capacity(ids.len());
+        let tables = self.shared.tables.read();
+        let end = tables.get_next_receipt_id();
+        let copy_record = |id: &ReceiptId| {
+            let record = (*id < end).then(|| tables.receipts.get_record(id.0 as usize))??;
+            Some(record.to_receipt(*id))
+        };
+        receipts.extend(ids.iter().map(copy_record));
+        drop(tables);
+        for (id, receipt) in ids.iter().zip(&mut receipts) {
+            // A record that is only on disk is retired, and never changes.
+            if *id < end && receipt.is_none() {
+                *receipt = self.get_receipt(*id)?;
+            }
+        }
+        Ok(receipts)
+    }
+
     /// Returns since when receipt `id` has had its latest version, or `None` if it does not exist.
     pub fn find_version_height(&self, id: ReceiptId) -> LedgerResult<Option<VersionHeight>> {
         let Some(earlier) = self.get_receipt(id)? else {
@@ -160,8 +180,10 @@ impl LedgerReader {
     ) -> LedgerResult<Vec<Receipt>> {
         self.get_site(site).ok_or(LedgerError::UnknownSite(site))?;
         let limit = limit.min(MAX_LISTING_LENGTH);
+        // An entry lacks the pages of receipts that are created after it has been copied.
+        let end = self.shared.tables.read().get_next_receipt_id();
         let mut receipts = Vec::new();
-        while receipts.len() < limit {
+        while receipts.len() < limit && first < end {
             let entry = self
                 .shared
                 .tables
@@ -172,8 +194,9 @@ impl LedgerReader {
             for page in entry.iterate_pages() {
                 if page.end as u64 > first.0 && receipts.len() < limit {
                     let page = self.read_receipt_page(page)?;
-                    receipts
-                        .extend(page.filter(|receipt| receipt.site == site && receipt.id >= first));
+                    receipts.extend(page.filter(|receipt| {
+                        receipt.site == site && (first..end).contains(&receipt.id)
+                    }));
                 }
             }
             first = entry.get_end_id();

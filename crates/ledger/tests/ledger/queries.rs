@@ -1,5 +1,13 @@
 //! Paged listings against scans of the state.
 
+use std::{
+    panic::AssertUnwindSafe,
+    sync::{
+        Barrier,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
 use vidalia_ledger::{LedgerError, LedgerReader, MAX_LISTING_LENGTH};
 use vidalia_types::*;
 
@@ -218,4 +226,64 @@ fn find_height_of_each_version_until_it_is_64_seconds_old() {
     harness.expect_outcome(2, build_transfer(2, 0, 3), Outcome::Committed);
     let actual = [1, 1_025, 2].map(|id| find_height(&harness, id).unwrap());
     assert_eq!(actual, [(1, 1, false), (1, 2, true), (1, 4, true)]);
+}
+
+/// Repeats `check` on another thread, from before `execute` starts until it has returned.
+fn check_during_execution(check: impl Fn() + Sync, execute: impl FnOnce()) {
+    let (started, is_finished) = (Barrier::new(2), AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            started.wait();
+            while !is_finished.load(Ordering::Relaxed) {
+                check();
+            }
+        });
+        started.wait();
+        let result = std::panic::catch_unwind(AssertUnwindSafe(execute));
+        is_finished.store(true, Ordering::Relaxed);
+        result.unwrap();
+    });
+}
+
+#[test]
+fn skip_no_receipt_of_a_site_while_a_block_fills_a_chunk() {
+    // The block fills the last page of the first chunk, and starts the second chunk.
+    let (first_new, new_count) = (vidalia_merkle::CHUNK_LENGTH as u64 - 512, 600);
+    for _ in 0..8 {
+        let mut harness = Harness::from_genesis(build_test_genesis(first_new, 8, 0));
+        let issues = Vec::from_iter((first_new..first_new + new_count).map(build_issue));
+        let requests = issues.chunks(200).map(<[_]>::to_vec);
+        let requests = Vec::from_iter(requests.map(|issues| harness.build_request(0, issues)));
+        let (reader, first) = (harness.reader.clone(), first_new - 1);
+        let check_listing = || {
+            let receipts = reader.list_site_receipts(SiteId(0), ReceiptId(first), 1_000);
+            for (receipt, expected) in receipts.unwrap().iter().zip(first..) {
+                assert_eq!(receipt.id.0, expected);
+            }
+        };
+        check_during_execution(check_listing, || drop(harness.execute_block(&requests)));
+        assert!(reader.has_receipt(ReceiptId(first + new_count)));
+    }
+}
+
+#[test]
+fn read_a_list_of_receipts_from_one_block() {
+    let mut harness = Harness::new(16);
+    let reader = harness.reader.clone();
+    let ids = [0, 8, 16, u64::MAX].map(ReceiptId).repeat(1_000);
+    let check_versions = || {
+        let receipts = reader.get_receipts(&ids).unwrap();
+        let version = Some(receipts[0].unwrap().version);
+        for (index, receipt) in receipts.iter().enumerate() {
+            let expected = version.filter(|_| index % 4 < 2);
+            assert_eq!(receipt.map(|receipt| receipt.version), expected);
+        }
+    };
+    check_during_execution(check_versions, || {
+        for version in 0..100 {
+            let transfers = [0, 8].map(|id| build_transfer(id, version, (version + 1) % 2));
+            let result = harness.submit_operations(version % 2, transfers.to_vec());
+            assert_eq!(result.outcome, Outcome::Committed);
+        }
+    });
 }

@@ -55,6 +55,7 @@ pub async fn sign_answer(
     };
     let body = (signature.append_to_body(&body)).map_or(body, Into::into);
     head.headers.remove(header::CONTENT_LENGTH);
+    head.headers.remove(header::CACHE_CONTROL);
     Ok((head, NO_STORE, body).into_response())
 }
 

@@ -16,7 +16,7 @@ use vidalia_verify::{
 };
 
 use super::state::{Api, RECORDS_PER_PROOF};
-use crate::http::{ApiError, ApiResult, reserve_call_memory};
+use crate::http::{ApiError, ApiResult, ProofSource, reserve_call_memory};
 
 pub fn prove_batch(
     ledger: &LedgerReader,
@@ -69,6 +69,7 @@ pub async fn list_portfolio(
             .0
             .saturating_sub(1),
     );
+    api.check_checkpoint(counted).await?;
     let mut receipts: Vec<ReceiptId> = Vec::new();
     loop {
         let first = receipts

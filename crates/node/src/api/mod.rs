@@ -40,7 +40,8 @@ use crate::{
     driver::CoreHandle,
     history_service::HistoryService,
     http::{
-        OPENAPI, apply_read_budget, build_block_proof_routes, build_proof_routes, finish_router,
+        NO_STORE, OPENAPI, apply_read_budget, build_block_proof_routes, build_proof_routes,
+        finish_router,
     },
     number_index::NumberIndex,
 };
@@ -75,7 +76,10 @@ fn build_routes() -> Router<Api> {
         .route("/v1/governance", get(reads::get_governance))
         .route("/v1/governance/check", post(reads::check_proposal))
         .route("/v1/status", get(reads::get_status))
-        .route("/v1/openapi.json", get(async || Json(&*OPENAPI)))
+        .route(
+            "/v1/openapi.json",
+            get(async || (NO_STORE, Json(&*OPENAPI))),
+        )
 }
 
 pub fn build_api_router(

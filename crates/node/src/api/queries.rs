@@ -30,7 +30,7 @@ use vidalia_types::{
 
 use super::{
     errors::build_unready_error,
-    reads::{GOVERNANCE_QUERY_COST, build_unproved_response, find_issued_receipts},
+    reads::{GOVERNANCE_QUERY_COST, build_unproved_response, check_serials},
     state::{Api, MAX_RECORD_AGE_MS, RECORDS_PER_PROOF},
 };
 use crate::http::{
@@ -190,16 +190,21 @@ async fn list_issued_receipts(
     let count = serials.count as usize;
     check_count("serials", count, MAX_PROOF_RECEIPTS)?;
     select_period(&api, selector).await?;
-    api.run_read(count.div_ceil(RECORDS_PER_PROOF), move |api| {
-        let ledger = api
-            .core
-            .frontend
-            .get_ledger()
-            .ok_or_else(build_unready_error)?;
-        let receipts = find_issued_receipts(&ledger, site, serials)?;
-        Ok(build_unproved_response(ReceiptsRequest { receipts }))
-    })
-    .await
+    let find_ids = || {
+        api.run_read(count.div_ceil(RECORDS_PER_PROOF), move |api| {
+            let ledger = (api.core.frontend.get_ledger()).ok_or_else(build_unready_error)?;
+            let ids = ledger.find_issued_receipts(site, serials.first_serial, count);
+            Ok(ids.map_err(ReadError::from)?)
+        })
+    };
+    // The id of a serial never changes, so only its absence needs a recent state.
+    let mut receipts = find_ids().await?;
+    if receipts.len() < count {
+        api.wait_for_recent_block(0).await?;
+        receipts = find_ids().await?;
+    }
+    check_serials(&receipts, site, serials, None)?;
+    Ok(build_unproved_response(ReceiptsRequest { receipts }))
 }
 
 /// Refuses a `cursor` that follows a lost state of `period`, because it would skip new changes. Without
@@ -327,7 +332,13 @@ async fn get_receipt_history(
     query: ChangesQuery,
 ) -> ApiResult<Response> {
     let index = api.history.get_index()?;
-    let has_receipt = || api.run_read(0, move |api| Ok(api.get_ledger()?.has_receipt(id)));
+    // A receipt exists for ever, so only its absence needs a recent state.
+    let has_receipt = || {
+        api.run_read(0, move |api| {
+            let ledger = (api.core.frontend.get_ledger()).ok_or_else(build_unready_error)?;
+            Ok(ledger.has_receipt(id))
+        })
+    };
     if !has_receipt().await? {
         api.wait_for_recent_block(0).await?;
         if !has_receipt().await? {

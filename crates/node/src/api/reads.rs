@@ -122,6 +122,10 @@ impl ProofSource for Api {
         Err(build_unsigned_error(period))
     }
 
+    async fn check_checkpoint(&self, period: Period) -> ApiResult<()> {
+        self.read_checkpoint(period).await.map(drop)
+    }
+
     async fn read_proof(
         &self,
         subject: ProofSubject,
@@ -169,12 +173,7 @@ impl ProofSource for Api {
             }
             ProofSubject::Serials(site, serials) => {
                 let ids = self.run_read(0, move |api| {
-                    let ledger = api
-                        .core
-                        .frontend
-                        .get_ledger()
-                        .ok_or_else(build_unready_error)?;
-                    find_issued_receipts(&ledger, site, serials)
+                    find_issued_receipts(api, site, serials, period)
                 });
                 let ids = ids.await?;
                 self.encode_proof(period, format, move |ledger, checkpoint| {
@@ -234,20 +233,38 @@ async fn claim_writer_proof(api: &Api, subject: &ProofSubject) -> bool {
     }
 }
 
-pub fn find_issued_receipts(
-    ledger: &LedgerReader,
+/// Returns the ids of `serials` in the state of `period`.
+fn find_issued_receipts(
+    api: &ApiState,
     site: SiteId,
     serials: SerialRange,
+    period: Period,
 ) -> ApiResult<Vec<ReceiptId>> {
-    let count = serials.count as usize;
-    let ids = (ledger.find_issued_receipts(site, serials.first_serial, count))
-        .map_err(ReadError::from)?;
-    if ids.len() < count {
+    let ids = (api.core.frontend).read_proof(Some(period), |ledger, checkpoint| {
+        let receipt_count = ledger.find_summary(checkpoint)?.receipts.size;
+        let count = serials.count as usize;
+        let mut ids = ledger.find_issued_receipts(site, serials.first_serial, count)?;
+        ids.retain(|id| id.0 < receipt_count);
+        Ok(ids)
+    })?;
+    check_serials(&ids, site, serials, Some(period))?;
+    Ok(ids)
+}
+
+/// Fails unless `ids`, which are those of `period` or else of the latest state, cover all `serials`.
+pub fn check_serials(
+    ids: &[ReceiptId],
+    site: SiteId,
+    serials: SerialRange,
+    period: Option<Period>,
+) -> ApiResult<()> {
+    if ids.len() < serials.count as usize {
         let serial = serials.first_serial + ids.len() as u64;
-        let message = format!("site {site} has not issued serial {serial}");
+        let bound = period.map_or(String::new(), |period| format!(" up to period {period}"));
+        let message = format!("site {site} has not issued serial {serial}{bound}");
         return Err(ApiError::new(ErrorCode::NotFound, message));
     }
-    Ok(ids)
+    Ok(())
 }
 
 pub fn build_unproved_response(value: impl Serialize) -> Response {
@@ -305,12 +322,7 @@ pub async fn get_receipts(State(api): State<Api>, body: Body) -> ApiResult<Respo
     reserve_call_memory(receipts.capacity() * size_of::<ReceiptId>())?;
     api.wait_for_recent_block(MAX_RECORD_AGE_MS).await?;
     api.run_read(receipts.len() / RECORDS_PER_PROOF, move |api| {
-        let ledger = api.get_ledger()?;
-        let receipts = receipts
-            .into_iter()
-            .map(|id| ledger.get_receipt(id))
-            .collect::<Result<_, _>>()
-            .map_err(ReadError::from)?;
+        let receipts = (api.get_ledger()?.get_receipts(&receipts)).map_err(ReadError::from)?;
         Ok(format.build_response(&ReceiptsResponse { receipts }))
     })
     .await

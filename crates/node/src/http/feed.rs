@@ -21,7 +21,7 @@ use vidalia_types::{
     api::{ErrorCode, MAX_WAIT_MS},
 };
 
-use super::{ApiError, ApiResult, CACHE_BRIEFLY};
+use super::{ApiError, ApiResult, CACHE_BRIEFLY, NO_STORE};
 
 /// Exceeds the number of periods that are signed in a burst after an outage.
 const MAX_QUEUED_EVENTS: usize = 256;
@@ -45,9 +45,16 @@ pub fn build_unsigned_error(period: Period) -> ApiError {
 type EncodedCheckpoint = (Checkpoint, Bytes);
 
 #[derive(Clone, Debug)]
+enum FeedEvent {
+    Checkpoint(EncodedCheckpoint),
+    /// This period may be signed, and will not be sent.
+    Omission(Period),
+}
+
+#[derive(Clone, Debug)]
 pub struct CheckpointFeed {
     latest: watch::Sender<Option<EncodedCheckpoint>>,
-    events: broadcast::Sender<EncodedCheckpoint>,
+    events: broadcast::Sender<FeedEvent>,
     /// The ascending gaps between the periods of `events`. Its lock orders publications and
     /// subscriptions.
     gaps: Arc<Mutex<Vec<Range<Period>>>>,
@@ -79,7 +86,9 @@ impl CheckpointFeed {
         }
         gaps.retain(|gap| !gap.is_empty());
         if gaps.len() > MAX_GAP_COUNT {
-            gaps.remove(0);
+            self.events
+                .send(FeedEvent::Omission(gaps.remove(0).start))
+                .ok();
         }
         self.send_event(checkpoint, period >= next);
     }
@@ -90,7 +99,7 @@ impl CheckpointFeed {
         if is_latest {
             self.latest.send_replace(Some(event.clone()));
         }
-        self.events.send(event).ok();
+        self.events.send(FeedEvent::Checkpoint(event)).ok();
     }
 
     /// Like `publish_checkpoint`, and forgets all later periods, as a reset of block time requires.
@@ -107,6 +116,14 @@ impl CheckpointFeed {
     /// Returns the ascending gaps between the published periods.
     pub(crate) fn list_gaps(&self) -> Vec<Range<Period>> {
         self.gaps.lock().clone()
+    }
+
+    /// Forgets each gap for which `is_lost` holds, and ends the streams that began before it.
+    pub(crate) fn abandon_gaps(&self, is_lost: impl Fn(&Range<Period>) -> bool) {
+        let mut gaps = self.gaps.lock();
+        if let Some(gap) = gaps.extract_if(.., |gap| is_lost(gap)).last() {
+            self.events.send(FeedEvent::Omission(gap.start)).ok();
+        }
     }
 
     pub fn get_latest(&self) -> Option<Checkpoint> {
@@ -153,27 +170,24 @@ impl CheckpointFeed {
     }
 
     /// Returns the newest checkpoint, and a receiver of those that are published after it.
-    fn subscribe_events(
-        &self,
-    ) -> (
-        Option<EncodedCheckpoint>,
-        broadcast::Receiver<EncodedCheckpoint>,
-    ) {
+    fn subscribe_events(&self) -> (Option<EncodedCheckpoint>, broadcast::Receiver<FeedEvent>) {
         let _gaps = self.gaps.lock();
         (self.latest.borrow().clone(), self.events.subscribe())
     }
 
     /// Answers `GET /v1/checkpoints/stream`: the newest checkpoint, then each later one in the order
-    /// of signing. A reader that is `MAX_QUEUED_EVENTS` behind skips the oldest.
+    /// of signing. A reader that is `MAX_QUEUED_EVENTS` behind skips the oldest. The stream ends
+    /// at any other omission.
     pub fn build_stream_response(&self) -> Response {
         let (first, receiver) = self.subscribe_events();
         let first_period = first.as_ref().map(|(checkpoint, _)| checkpoint.period);
         let later = stream::unfold(receiver, move |mut receiver| async move {
             loop {
                 match receiver.recv().await {
-                    Ok(event) if Some(event.0.period) > first_period => {
+                    Ok(FeedEvent::Checkpoint(event)) if Some(event.0.period) > first_period => {
                         return Some((event, receiver));
                     }
+                    Ok(FeedEvent::Omission(period)) if Some(period) > first_period => return None,
                     Ok(_) | Err(RecvError::Lagged(_)) => {}
                     Err(RecvError::Closed) => return None,
                 }
@@ -183,9 +197,7 @@ impl CheckpointFeed {
             let event = Event::default().id(checkpoint.period.to_string());
             Ok::<_, Infallible>(event.data(String::from_utf8_lossy(&json)))
         });
-        Sse::new(events)
-            .keep_alive(KeepAlive::new())
-            .into_response()
+        (NO_STORE, Sse::new(events).keep_alive(KeepAlive::new())).into_response()
     }
 }
 

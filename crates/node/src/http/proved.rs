@@ -77,6 +77,12 @@ pub trait ProofSource: Clone + Send + Sync + 'static {
     fn read_checkpoint(&self, period: Period)
     -> impl Future<Output = ApiResult<Checkpoint>> + Send;
 
+    /// Fails like `read_checkpoint` if `period`, which is before the newest one, has no checkpoint
+    /// here. A source that relays proofs also relays that error.
+    fn check_checkpoint(&self, _period: Period) -> impl Future<Output = ApiResult<()>> + Send {
+        std::future::ready(Ok(()))
+    }
+
     /// Returns the checkpoint of `period` if it is signed although the feed has not reached it.
     fn find_missed_checkpoint(
         &self,
@@ -301,6 +307,9 @@ pub async fn select_period(source: &impl ProofSource, query: ProofQuery) -> ApiR
             latest.period
         );
         return Err(ApiError::new(ErrorCode::PeriodExpired, message));
+    }
+    if period < latest.period {
+        source.check_checkpoint(period).await?;
     }
     Ok(period)
 }

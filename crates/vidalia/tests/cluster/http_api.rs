@@ -195,6 +195,50 @@ async fn serve_checkpoints_by_poll_long_poll_and_stream() {
 }
 
 #[tokio::test]
+async fn forbid_caching_of_the_description_the_stream_and_signed_answers() {
+    let cluster = TestCluster::start().await;
+    let period = &cluster
+        .get_path(OPERATOR, "/v1/checkpoints/latest")
+        .await
+        .json["period"];
+    let signed = format!("/v1/checkpoints/{period}?answer_nonce={}", "00".repeat(16));
+    let mut actual = Vec::new();
+    for path in ["/v1/openapi.json", "/v1/checkpoints/stream", &signed] {
+        let call = create_http_client().get(cluster.get_url(OPERATOR, path));
+        let response = call.send().await.unwrap().error_for_status().unwrap();
+        let values = response.headers().get_all("cache-control").iter();
+        actual.push(Vec::from_iter(values.cloned()));
+    }
+    assert_eq!(actual, [["no-store"]; 3]);
+}
+
+#[tokio::test]
+async fn return_no_proof_beside_a_pending_result() {
+    let cluster = TestCluster::start().await;
+    let (http, path) = (create_http_client(), "/v1/requests/block-proof?wait_ms=0");
+    let submit_transfer = async |index| {
+        let request = encode_hex(&sign_transfer(&cluster, index, get_unix_ms() + 50_000));
+        let body = json!({"requests": [request], "receipts": [index]}).to_string();
+        let deadline = std::time::Instant::now() + crate::harness::TIMEOUT;
+        loop {
+            let call = http
+                .post(cluster.get_url(OPERATOR, path))
+                .body(body.clone());
+            let text = call.send().await.unwrap().text().await.unwrap();
+            let answer: Value = serde_json::from_str(&text).unwrap();
+            if answer["results"][0]["status"] == "acknowledged" {
+                break;
+            }
+            assert!(answer["proof"].is_null(), "{}", answer["results"]);
+            assert!(std::time::Instant::now() < deadline, "{text}");
+        }
+    };
+    for first in (0..48).step_by(4) {
+        futures_util::future::join_all((first..first + 4).map(&submit_transfer)).await;
+    }
+}
+
+#[tokio::test]
 async fn answer_bad_paths_with_stable_codes() {
     let cluster = TestCluster::start().await;
     for (path, status, code) in [

@@ -32,6 +32,7 @@ mod keys;
 mod main_job;
 mod member_proxy;
 mod mirror_gap;
+mod missing_data;
 #[path = "../../../client/tests/failover/mock_committee.rs"]
 mod mock_committee;
 mod output_files;
