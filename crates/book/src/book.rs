@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use vidalia_types::{AccountId, CommodityId, Hash, Mass, SiteId, TradeUnit, hash_parts};
 
 use crate::{
-    Entry, FileFormat, ParsedFile, RowError, TableError, TermsFields, ValueError, build_number_key,
-    build_ungrouped_key,
+    Entry, FileFormat, ParsedFile, RowError, TableError, TermsFields, Totals, ValueError,
+    build_number_key, build_similarity_key,
     date::parse_date,
     entry::{STANDARD_FIELDS, parse_issued_mass},
     has_text_marker,
@@ -123,17 +123,27 @@ pub fn parse_book(
         |cells| parser.parse_entry(cells),
         |cells| initial_parser.clone().parse_entry(cells),
     );
-    refuse_unconfirmed_numbers(&mut book);
+    refuse_unconfirmed_numbers(&mut book, format);
     Ok(book)
 }
 
 /// Turns each row of `book` into an error whose unconfirmed number may be the label of a total, or
 /// another spelling of the number of another row.
-fn refuse_unconfirmed_numbers(book: &mut Book) {
-    let sum_lines = find_sum_lines(&book.rows);
+/// An expected total that the rows of a commodity add up to shows that none of them is a sum.
+fn refuse_unconfirmed_numbers(book: &mut Book, format: &FileFormat) {
+    let mut totals = Totals::default();
+    for row in &book.rows {
+        totals.add_mass(row.value.commodity, row.value.unit, row.value.mass);
+    }
+    let confirmed_commodities = BTreeSet::from_iter(
+        (format.expected_totals.iter())
+            .filter(|expected| totals.check_total(expected, format).is_ok())
+            .map(|expected| expected.commodity),
+    );
+    let sum_lines = find_sum_lines(&book.rows, book.errors.is_empty());
     let mut key_lines = BTreeMap::<String, Vec<usize>>::new();
     for row in &book.rows {
-        let key = build_ungrouped_key(&row.value.receipt_number);
+        let key = build_similarity_key(&row.value.receipt_number);
         key_lines.entry(key).or_default().push(row.line);
     }
     let find_cause = |line: usize, entry: &Entry| {
@@ -145,13 +155,15 @@ fn refuse_unconfirmed_numbers(book: &mut Book) {
             let cause = "this has no digit or names a total, so the row may be a row of totals";
             return Some(cause.to_owned());
         }
-        if sum_lines.contains(&line) {
-            let cause = "the quantity is the sum of other rows, so the row may be a row of totals";
-            return Some(cause.to_owned());
+        if sum_lines.contains(&line) && !confirmed_commodities.contains(&entry.commodity) {
+            return Some(format!(
+                "the quantity is the sum of other rows, so the row may be a row of totals, and no --expect-total of {} includes it",
+                entry.commodity.get_name()
+            ));
         }
-        let lines = &key_lines[&build_ungrouped_key(number)];
+        let lines = &key_lines[&build_similarity_key(number)];
         (lines.iter().find(|other| **other != line))
-            .map(|other| format!("line {other} has this number with other thousands separators"))
+            .map(|other| format!("line {other} has this number in another spelling"))
     };
     book.rows.retain(|row| {
         let number = &row.value.receipt_number;

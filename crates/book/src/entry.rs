@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use jiff::civil::Date;
 use serde_json::Value;
 use vidalia_types::{
-    AccountId, ByteString, CommodityId, Issuance, Mass, Receipt, SiteId, TradeUnit,
-    limits::MAX_TERMS_BYTES,
+    AccountId, ByteString, CommodityId, Issuance, Mass, Receipt, SiteId, TradeUnit, Unit,
+    format_quantity, limits::MAX_TERMS_BYTES,
 };
 
 use crate::{ValueError, text::parse_unit};
@@ -108,4 +108,23 @@ pub fn get_issue_unit(receipt: &Receipt, fields: &TermsFields) -> Option<TradeUn
 pub(crate) fn parse_issued_mass(fields: &TermsFields, commodity: CommodityId) -> Option<Mass> {
     let unit = parse_unit(fields.get("unit")?).ok()?;
     Mass::parse(fields.get("quantity")?, unit, commodity).ok()
+}
+
+/// Returns a receipt's quantity in kilograms or pounds. If its `terms` state bushels or hundredweights
+/// and the amount in those is exact, it comes first, as in `1000 bu = 56000 lb`.
+pub fn format_traded_quantity(
+    (quantity, unit): (u64, Unit),
+    commodity: CommodityId,
+    terms: &[u8],
+) -> String {
+    let stored = format_quantity(quantity, unit);
+    let traded = || {
+        let trade_unit: TradeUnit = parse_terms(terms)?.get("unit")?.parse().ok()?;
+        trade_unit
+            .get_assumed_pounds(commodity)
+            .filter(|_| trade_unit.get_stored_unit() == unit)?;
+        let amount = Mass::from_quantity(quantity, unit).format_exactly(trade_unit, commodity)?;
+        Some(format!("{amount} {trade_unit} = {stored}"))
+    };
+    traded().unwrap_or(stored)
 }

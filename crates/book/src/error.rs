@@ -67,6 +67,8 @@ pub enum TableError {
 pub enum ValueError {
     #[error("expected a value")]
     Empty,
+    #[error("expected a value, got only invisible characters")]
+    InvisibleText,
     #[error("the text has a control character or a line break; remove it")]
     ControlCharacter,
     #[error(

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use encoding_rs::Encoding;
 use vidalia_types::{CommodityId, TradeUnit};
 
-use crate::ValueError;
+use crate::{ExpectedTotal, ValueError};
 
 /// The default refuses a value with two readings, and expects UTF-8 or a byte-order mark.
 #[derive(Clone, Debug, Default)]
@@ -16,6 +16,8 @@ pub struct FileFormat {
     /// Columns that are not read. Any other unknown column is an error.
     pub ignored_columns: Vec<String>,
     pub bushel_weights: Vec<BushelWeight>,
+    /// The totals of a book, from another source.
+    pub expected_totals: Vec<ExpectedTotal>,
 }
 
 impl FileFormat {

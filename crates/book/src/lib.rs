@@ -30,12 +30,13 @@ mod transfers;
 pub use amount::Amount;
 pub use book::{Book, parse_book, parse_pledgee};
 pub use date::parse_issue_date;
-pub use entry::{Entry, TermsFields, get_issue_unit, parse_terms};
+pub use entry::{Entry, TermsFields, format_traded_quantity, get_issue_unit, parse_terms};
 pub use error::{RowError, TableError, ValueError};
 pub use export::{ExportWriter, is_export};
 pub use format::{BushelWeight, DateOrder, DecimalSeparator, FileFormat, TextEncoding};
 pub use receipt_number::{
-    build_number_key, build_ungrouped_key, compute_number_fingerprint, parse_receipt_number,
+    build_number_key, build_similarity_key, compute_number_fingerprint, compute_similarity_hash,
+    parse_receipt_number,
 };
 pub use records::Row;
 pub use table::ParsedFile;

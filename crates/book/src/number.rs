@@ -79,9 +79,9 @@ impl NumberParser {
     }
 }
 
-/// Returns whether an ordinary load in `unit` has one thousands separator.
+/// Returns whether an ordinary load in `unit` can have one thousands separator.
 pub(crate) fn is_grouped_unit(unit: TradeUnit) -> bool {
-    matches!(unit, TradeUnit::Kilogram | TradeUnit::Pound)
+    unit != TradeUnit::Tonne
 }
 
 /// Returns the values of `text` with a decimal point and with a decimal comma.

@@ -5,10 +5,14 @@ use vidalia_types::hash_parts;
 use crate::{
     ValueError,
     number::split_exponent,
-    text::{is_digits, normalize_id, normalize_keyword, parse_text, unwrap_text_formula},
+    text::{
+        is_digits, is_invisible, normalize_id, normalize_keyword, parse_text, unwrap_text_formula,
+    },
 };
 
 const THOUSANDS_SEPARATORS: [char; 4] = [',', '.', '\'', '\u{2019}'];
+/// Words that may precede a number without being a part of it. `№` is normalized to `no`.
+const NUMBER_WORDS: [&str; 4] = ["no", "nr", "num", "number"];
 
 /// Refuses a number that a spreadsheet has rounded, such as `1.2E+11`.
 pub fn parse_receipt_number(cell: &str) -> Result<String, ValueError> {
@@ -38,7 +42,7 @@ pub fn build_number_key(receipt_number: &str) -> String {
 
 /// Returns the key of `receipt_number` without thousands separators. Two numbers that share it, such
 /// as `1,001` and `1001`, may be two receipts or one that a spreadsheet has reformatted.
-pub fn build_ungrouped_key(receipt_number: &str) -> String {
+fn build_ungrouped_key(receipt_number: &str) -> String {
     let key = build_number_key(receipt_number);
     let is_thousands_separator = |index: usize, character: char| {
         let following = key[index + character.len_utf8()..].bytes();
@@ -61,4 +65,33 @@ pub fn build_ungrouped_key(receipt_number: &str) -> String {
 pub fn compute_number_fingerprint(receipt_number: &str) -> u64 {
     let hash = hash_parts(&[build_ungrouped_key(receipt_number).as_bytes()]);
     u64::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes")) >> 11
+}
+
+/// Returns the letters and the digit groups of `receipt_number`, without leading zeros, punctuation
+/// and a first word such as `No.`. Two numbers that share it, such as `1001` and `#1001`, or `A-0017`
+/// and `A17`, may be two receipts or two spellings of one.
+pub fn build_similarity_key(receipt_number: &str) -> String {
+    let visible_text = receipt_number.replace(is_invisible, "");
+    let characters = Vec::from_iter(build_ungrouped_key(&visible_text).chars());
+    let classify = |character: &char| (character.is_ascii_digit(), character.is_alphanumeric());
+    let runs = characters.chunk_by(|left, right| classify(left) == classify(right));
+    let runs = runs.filter(|run| classify(&run[0]) != (false, false));
+    let tokens = Vec::from_iter(runs.map(String::from_iter));
+    let has_number_word = tokens.len() > 1 && NUMBER_WORDS.contains(&tokens[0].as_str());
+    // Each digit group is delimited, so `1-11` differs from `11-1`.
+    String::from_iter(
+        tokens
+            .into_iter()
+            .skip(has_number_word.into())
+            .map(|token| match is_digits(&token) {
+                true => format!("({})", token.trim_start_matches('0')),
+                false => token,
+            }),
+    )
+}
+
+/// Returns the value under which operators index the numbers that resemble `receipt_number`.
+pub fn compute_similarity_hash(receipt_number: &str) -> u32 {
+    let hash = hash_parts(&[build_similarity_key(receipt_number).as_bytes()]);
+    u32::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"))
 }

@@ -36,6 +36,10 @@ pub fn parse_text(cell: &str) -> Result<String, ValueError> {
     if text.is_empty() {
         return Err(ValueError::Empty);
     }
+    let is_blank = |character: char| character.is_whitespace() || is_invisible(character);
+    if text.chars().all(is_blank) && !has_text_marker(cell) {
+        return Err(ValueError::InvisibleText);
+    }
     if text.contains(char::is_control) {
         return Err(ValueError::ControlCharacter);
     }
@@ -50,6 +54,18 @@ pub fn parse_text(cell: &str) -> Result<String, ValueError> {
         }
     };
     Ok(text.nfc().map(replace_space).collect())
+}
+
+/// Returns whether `character` has the Unicode property `Default_Ignorable_Code_Point`, or is the
+/// blank Braille pattern.
+pub(crate) fn is_invisible(character: char) -> bool {
+    matches!(
+        u32::from(character),
+        0xad | 0x34f | 0x61c | 0x115f..=0x1160 | 0x17b4..=0x17b5 | 0x180b..=0x180f
+            | 0x200b..=0x200f | 0x202a..=0x202e | 0x2060..=0x206f | 0x2800 | 0x3164
+            | 0xfe00..=0xfe0f | 0xfeff | 0xffa0 | 0xfff0..=0xfff8 | 0x1bca0..=0x1bca3
+            | 0x1d173..=0x1d17a | 0xe0000..=0xe0fff
+    )
 }
 
 /// Returns whether `cell` starts with an apostrophe, which states that the rest is meant as written.

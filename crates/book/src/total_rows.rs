@@ -1,7 +1,8 @@
 //! Rows of totals that have a valid value in every column.
 //!
 //! A sum alone identifies none, because a long book has many loads of 25, 25 and 50 t. The row must
-//! also have the position of a total, or a receipt number that is unlike the others.
+//! also have the position of a total, or a receipt number that is unlike the others. Equal round
+//! lots are ordinary, so their sum counts only at an end of the file or in a series of subtotals.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,11 +12,49 @@ use crate::{Entry, Row, text::normalize_keyword};
 
 const TOTAL_WORDS: [&str; 4] = ["total", "totals", "subtotal", "sum"];
 
+/// A contracted lot, such as 25 t or 1,200 bu, has at most this many significant digits. A total is
+/// rounded to no fewer.
+const ROUND_DIGIT_COUNT: usize = 2;
+
+/// A row as a spreadsheet adds it.
+#[derive(Clone, Copy)]
+struct Summand {
+    mass: Mass,
+    /// Half of the place value to which the quantity may have been rounded.
+    tolerance: Mass,
+    is_round: bool,
+}
+
+impl Summand {
+    fn new(entry: &Entry) -> Self {
+        let (amount, unit) = entry.mass.format_amount(&[entry.unit], entry.commodity);
+        let digits = amount.replace('.', "");
+        let significant_count = digits.trim_matches('0').len();
+        let tolerance = match amount.split_once('.') {
+            Some((_, fraction)) => format!("0.{}5", "0".repeat(fraction.len())),
+            None => match amount
+                .len()
+                .saturating_sub(significant_count.max(ROUND_DIGIT_COUNT))
+            {
+                0 => "0.5".to_owned(),
+                zero_count => format!("5{}", "0".repeat(zero_count - 1)),
+            },
+        };
+        Self {
+            mass: compute_nominal_mass(entry),
+            tolerance: Mass::parse(&tolerance, unit, CommodityId::default()).unwrap_or_default(),
+            is_round: significant_count <= ROUND_DIGIT_COUNT,
+        }
+    }
+}
+
 /// A number of rows, and the sum of their quantities.
 #[derive(Clone, Copy, Default)]
 struct Sum {
     row_count: usize,
     mass: Mass,
+    /// The mass of each row, if `add_summand` has added only equal round ones.
+    lot_mass: Option<Mass>,
 }
 
 impl Sum {
@@ -24,24 +63,22 @@ impl Sum {
         self.mass += mass;
     }
 
+    fn add_summand(&mut self, summand: Summand) {
+        let is_equal = self.row_count == 0 || self.lot_mass == Some(summand.mass);
+        self.lot_mass = (is_equal && summand.is_round).then_some(summand.mass);
+        self.add_mass(summand.mass);
+    }
+
     fn is_total(self, mass: Mass) -> bool {
         self.row_count > 1 && self.mass == mass
     }
 
-    /// Like `is_total`, for the quantity of `entry`. A sum of three or more rows may be rounded to a
-    /// whole unit.
-    fn is_rounded_total(self, entry: &Entry) -> bool {
-        let (amount, unit) = entry.mass.format_amount(&[entry.unit], entry.commodity);
-        let mass = compute_nominal_mass(entry);
-        let is_rounded_sum = |half_unit: Mass| {
-            let add_half = |mass: Mass| [mass, half_unit].into_iter().sum::<Mass>();
-            mass <= add_half(self.mass) && self.mass <= add_half(mass)
-        };
-        // Rounding to 1 or 2 digits would match too many rows.
-        if self.row_count < 3 || amount.contains('.') || amount.len() < 3 {
-            return self.is_total(mass);
-        }
-        Mass::parse("0.5", unit, CommodityId::default()).is_ok_and(is_rounded_sum)
+    /// Like `is_total`, for a quantity that may be rounded.
+    fn is_rounded_total(self, total: Summand) -> bool {
+        let add_tolerance = |mass: Mass| [mass, total.tolerance].into_iter().sum::<Mass>();
+        self.row_count > 1
+            && total.mass <= add_tolerance(self.mass)
+            && self.mass <= add_tolerance(total.mass)
     }
 
     /// Like `is_total`, for a sum that includes the row with `mass`.
@@ -90,22 +127,25 @@ fn compute_nominal_mass(entry: &Entry) -> Mass {
 }
 
 /// Returns the lines of the `rows` that look like totals or subtotals.
-pub(crate) fn find_sum_lines(rows: &[Row<Entry>]) -> BTreeSet<usize> {
+/// Unless `is_complete`, the file has further rows, which are malformed.
+pub(crate) fn find_sum_lines(rows: &[Row<Entry>], is_complete: bool) -> BTreeSet<usize> {
     let finders = [
         find_unique_sum_lines,
         find_subtotal_lines,
-        find_outer_sum_lines,
         find_section_sum_lines,
+        find_group_sum_lines,
     ];
     finders
         .into_iter()
         .flat_map(|find_lines| find_lines(rows))
+        .chain(find_outer_sum_lines(rows, is_complete))
         .collect()
 }
 
 /// Returns the lines of the first and the last row, of the file and of each commodity, if it is the
-/// total of the others. Its number may be like theirs, as after filling a column down.
-fn find_outer_sum_lines(rows: &[Row<Entry>]) -> Vec<usize> {
+/// total of the others. Its number may be like theirs, as after filling a column down. The second
+/// of only two rows is a total if it repeats a quantity that is not round.
+fn find_outer_sum_lines(rows: &[Row<Entry>], is_complete: bool) -> Vec<usize> {
     let mut groups = BTreeMap::<Option<CommodityId>, Vec<&Row<Entry>>>::new();
     for row in rows {
         for key in [None, Some(row.value.commodity)] {
@@ -115,11 +155,14 @@ fn find_outer_sum_lines(rows: &[Row<Entry>]) -> Vec<usize> {
     let splits = (groups.values())
         .flat_map(|group| group.split_first().into_iter().chain(group.split_last()));
     let totals = splits.filter(|(row, others)| {
-        let masses = others
-            .iter()
-            .map(|other| compute_nominal_mass(&other.value));
-        let (row_count, mass) = (others.len(), masses.sum());
-        Sum { row_count, mass }.is_rounded_total(&row.value)
+        let (total, mut sum) = (Summand::new(&row.value), Sum::default());
+        (others.iter()).for_each(|other| sum.add_mass(compute_nominal_mass(&other.value)));
+        match others {
+            [other] if is_complete => {
+                other.line < row.line && sum.mass == total.mass && !total.is_round
+            }
+            _ => sum.is_rounded_total(total),
+        }
     });
     totals.map(|(row, _)| row.line).collect()
 }
@@ -130,8 +173,9 @@ fn find_section_sum_lines(rows: &[Row<Entry>]) -> Vec<usize> {
     let (mut lines, mut section_sum, mut subtotal_sum) =
         (Vec::new(), Sum::default(), Sum::default());
     for row in rows {
-        let mass = compute_nominal_mass(&row.value);
-        if section_sum.is_rounded_total(&row.value) {
+        let summand = Summand::new(&row.value);
+        let mass = summand.mass;
+        if section_sum.is_rounded_total(summand) {
             lines.push(row.line);
             subtotal_sum.add_mass(mass);
             section_sum = Sum::default();
@@ -142,6 +186,34 @@ fn find_section_sum_lines(rows: &[Row<Entry>]) -> Vec<usize> {
         }
     }
     if lines.len() > 1 { lines } else { Vec::new() }
+}
+
+/// Returns the lines of the rows that are the total of a group directly above them. A group starts
+/// at the first row or after a total, or where the commodity, the holder or the date changes.
+fn find_group_sum_lines(rows: &[Row<Entry>]) -> Vec<usize> {
+    let (mut lines, mut sums) = (Vec::new(), [Sum::default(); 4]);
+    for (index, row) in rows.iter().enumerate() {
+        let (entry, summand) = (&row.value, Summand::new(&row.value));
+        if (sums.iter()).any(|sum| sum.lot_mass.is_none() && sum.is_rounded_total(summand)) {
+            lines.push(row.line);
+            sums = Default::default();
+            continue;
+        }
+        let previous = &rows[index.saturating_sub(1)].value;
+        let group_starts = [
+            false,
+            entry.commodity != previous.commodity,
+            entry.holder != previous.holder,
+            entry.issue_date != previous.issue_date,
+        ];
+        for (sum, is_start) in sums.iter_mut().zip(group_starts) {
+            if is_start {
+                *sum = Sum::default();
+            }
+            sum.add_summand(summand);
+        }
+    }
+    lines
 }
 
 /// Returns the lines of numbered subtotals, such as `Summe 1` and `Summe 2`: several rows with one

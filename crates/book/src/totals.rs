@@ -25,7 +25,7 @@ pub struct CommodityTotal {
 /// A total from another source, as an argument such as `corn=25401.2kg`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ExpectedTotal {
-    commodity: CommodityId,
+    pub(crate) commodity: CommodityId,
     amount: Amount,
 }
 

@@ -316,11 +316,14 @@ fn refuse_quantities_that_two_typos_would_rescale() {
 }
 
 #[test]
-fn read_point_before_three_digits_only_in_large_units_of_a_file_without_decimal_commas() {
+fn read_point_before_three_digits_only_in_tonnes_of_a_file_without_decimal_commas() {
     for (delimiter, unit, note, is_read) in [
         (",", "t", "13.5", true),
-        (",", "bu", "\"dry, clean\"", true),
-        (",", "cwt", "\"$1,200\"", true),
+        (",", "t", "\"dry, clean\"", true),
+        (",", "t", "\"$1,200\"", true),
+        (",", "bu", "13.5", false),
+        (",", "bu (34 lb)", "13.5", false),
+        (",", "cwt", "13.5", false),
         (",", "kg", "13.5", false),
         (",", "LB", "13.5", false),
         (",", "t", "\"13,5\"", false),
@@ -385,9 +388,10 @@ fn refuse_sum_whose_number_has_a_prefix_of_totals() {
             &[4, 8],
         ),
         ("1001 corn 25|1002 corn 26|'2_receipts corn 51", &[]),
-        ("1001 corn 25|1002 corn 26|1002A corn 51|1003 corn 9", &[]),
+        ("1001 corn 25|1002 corn 26|1002A corn 51|1003 corn 9", &[4]),
+        ("1001 corn 25|1002 corn 25|1002A corn 50|1003 corn 9", &[]),
         (
-            "1001_East corn 25|1002_West corn 26|1003_North corn 51|1004_South corn 9",
+            "1001_East corn 25|1002_West corn 25|1003_North corn 50|1004_South corn 9",
             &[],
         ),
         ("2 corn 51|A1 corn 25|A2 corn 26", &[2]),
@@ -407,7 +411,7 @@ fn refuse_sum_whose_number_has_a_prefix_of_totals() {
         ),
         (
             "A1 corn 1|A2 corn 2|B1 corn 3|A3 corn 4|A4 corn 5|B2 corn 8",
-            &[],
+            &[4],
         ),
     ] {
         assert_eq!(list_total_lines(rows), expected_lines, "{rows}");
@@ -433,7 +437,7 @@ fn refuse_outer_sum_whose_number_is_like_the_others() {
         ("A0 corn 78|A1 corn 25|A2 corn 26|A3 corn 27", &[2]),
         ("A1 corn 25|A2 corn 26|A3 corn 27|'A4 corn 78", &[]),
         ("A1 corn 25|A2 corn 26|A3 corn 78|A4 corn 27", &[]),
-        ("A1 corn 25.2|A2 corn 26|A3 corn 27|A4 corn 78", &[]),
+        ("A1 corn 25.2|A2 corn 26|A3 corn 27|A4 corn 78", &[5]),
         ("1 corn 980.5|2 wheat 1012|3 corn 1992.5", &[4]),
         ("1 corn 1000|2 corn 1500|3 corn 2500", &[4]),
         ("A1 corn 25|A2 corn 25|A3 corn 50", &[4]),
@@ -446,7 +450,8 @@ fn refuse_outer_sum_whose_number_is_like_the_others() {
             &[4, 7],
         ),
         ("1 corn 900.2|2 corn 800.2|3 corn 700.2|4 corn 2401", &[5]),
-        ("1 corn 900.2|2 corn 800.2|3 corn 700.2|4 corn 2400", &[]),
+        ("1 corn 900.2|2 corn 800.2|3 corn 700.2|4 corn 2400", &[5]),
+        ("1 corn 900.2|2 corn 800.2|3 corn 700.2|4 corn 2402", &[]),
         (
             "1 corn 1001|2 rye 2002|3 corn 1003|4 rye 2004|5 corn 2004|6 rye 4006",
             &[6, 7],
@@ -455,21 +460,29 @@ fn refuse_outer_sum_whose_number_is_like_the_others() {
             "1 corn 1001|2 corn 1002|3 corn 2003|4 corn 1|5 corn 2|6 corn 4|7 corn 7|8 corn 2010",
             &[4, 8, 9],
         ),
-        ("1 corn 1|2 corn 2|3 corn 4|4 corn 7|5 corn 9", &[]),
+        ("1 corn 1|2 corn 2|3 corn 4|4 corn 7|5 corn 9", &[5]),
     ] {
         assert_eq!(list_total_lines(rows), expected_lines, "{rows}");
     }
 }
 
 #[test]
-fn refuse_numbers_of_one_file_that_differ_only_in_thousands_separators() {
+fn refuse_numbers_of_one_file_that_differ_only_in_spelling() {
     for (numbers, expected_lines) in [
         (["'1,001", "1001"], &[3][..]),
         (["01001.0", "'1.001,00"], &[2]),
         (["A-1,001", "a-1001"], &[2, 3]),
         (["'1,001", "'1001"], &[]),
         (["1.11", "11.1"], &[]),
-        (["A.100", "A100"], &[]),
+        (["A.100", "A100"], &[2, 3]),
+        (["1001", "#1001"], &[2, 3]),
+        (["No. 1001", "1001."], &[2, 3]),
+        (["№ 1001", "'1001"], &[2]),
+        (["A-0017", "a 17"], &[2, 3]),
+        (["\u{202a}A-17\u{202c}", "A-1\u{2066}7"], &[2, 3]),
+        (["A-17", "B-17"], &[]),
+        (["N-17", "17"], &[]),
+        (["A-17/2", "A-172"], &[]),
     ] {
         let text = build_book(
             ",",
@@ -500,12 +513,14 @@ fn refuse_row_whose_grade_is_the_label_of_a_total() {
 }
 
 #[test]
-fn refuse_argument_in_kilograms_or_pounds_with_two_readings() {
+fn refuse_argument_in_small_units_with_two_readings() {
     for (text, thousands, decimal) in [
         ("1.000kg", "1000kg", "1kg"),
         ("25.400 KG", "25400kg", "25.4kg"),
         ("37.421kg", "37421kg", "37.4210kg"),
         ("100.000lb", "100000lb", "100lb"),
+        ("1.200bu", "1200bu", "1.2bu"),
+        ("1.200cwt", "1200cwt", "1.2cwt"),
     ] {
         let message = text.parse::<Amount>().unwrap_err().to_string();
         let advice = format!("write {thousands} for thousands, or {decimal} for decimals");
@@ -520,8 +535,54 @@ fn refuse_argument_in_kilograms_or_pounds_with_two_readings() {
         "1.00kg",
         "025.401kg",
         "27.125t",
-        "980.125bu",
+        "980.1250bu",
     ] {
         assert!(text.parse::<Amount>().is_ok(), "{text}");
     }
+}
+
+#[test]
+fn refuse_single_rounded_and_inner_totals_but_not_equal_loads() {
+    for (rows, expected_lines) in [
+        ("A1 corn 25.4|A2 corn 25.4", &[3][..]),
+        ("A1 corn 25.4|A2 corn 25.4|A3 rye 31", &[3]),
+        ("A1 corn 25|A2 corn 25", &[]),
+        ("A1 corn 25.4|A2 corn 25.4|A3 corn 25.4", &[]),
+        ("A1 corn 25.24|A2 corn 26|A3 corn 51.2", &[4]),
+        ("A1 corn 25240|A2 corn 26100|A3 corn 51000", &[4]),
+        ("A1 corn 25.2|A2 corn 26|A3 corn 52", &[]),
+        ("A1 corn 25|A2 corn 26|A3 corn 51|A4 corn 27", &[4]),
+        ("A1 corn 25.4|A2 corn 25.4|A3 corn 50.8|A4 corn 27", &[4]),
+        ("A0 rye 9|A1 corn 25|A2 corn 26|A3 corn 51|A4 corn 27", &[5]),
+        ("A1 corn 25|A2 corn 25|A3 corn 50|A4 corn 27", &[]),
+    ] {
+        assert_eq!(list_total_lines(rows), expected_lines, "{rows}");
+    }
+}
+
+#[test]
+fn accept_a_sum_only_if_an_expected_total_includes_it() {
+    let numbers = (1..).map(|index| format!("A{index}"));
+    let text = build_book(",", numbers.zip(["25", "26", "51", "27"]));
+    for (total, error_count) in [("corn=129kg", 0), ("corn=78kg", 1), ("rye=0kg", 1)] {
+        let format = FileFormat {
+            expected_totals: vec![total.parse().unwrap()],
+            ..build_format()
+        };
+        let book = parse_book(text.as_bytes(), &format, &[]).unwrap();
+        assert_eq!(book.errors.len(), error_count, "{total}");
+    }
+}
+
+#[test]
+fn refuse_number_without_a_visible_character() {
+    for number in [
+        "\u{200b}",
+        "\u{feff} \u{2060}",
+        "\u{3164}",
+        "\u{202e}\u{fe0f}",
+    ] {
+        assert_eq!(parse_receipt_number(number), Err(ValueError::InvisibleText));
+    }
+    assert!(parse_receipt_number("17\u{200b}").is_ok());
 }

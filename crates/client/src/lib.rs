@@ -28,6 +28,7 @@ mod client;
 mod clock;
 mod coalescing;
 mod committee;
+mod deal_validity;
 mod deals;
 mod download_window;
 mod error;

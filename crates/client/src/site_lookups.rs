@@ -39,13 +39,15 @@ impl Client {
     ) -> Result<NumberMatches, ReadError> {
         let NumberQuery {
             fingerprint,
+            similarity_hash,
             terms_count,
             first_serial,
         } = query;
-        let path = format!(
+        let mut path = format!(
             "/v1/sites/{site}/numbers?fingerprint={fingerprint}&terms_count={terms_count}\
              &first_serial={first_serial}"
         );
+        path.extend(similarity_hash.map(|hash| format!("&similarity_hash={hash}")));
         self.fetch_agreed_json(&path, |matches: NumberMatches| matches)
             .await
     }

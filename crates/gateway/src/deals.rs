@@ -5,15 +5,15 @@ use std::time::Duration;
 use axum::Json;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use vidalia_client::{DealHistory, ProofTarget, RequestLookup, build_request_message};
+use vidalia_client::{ProofTarget, RequestLookup, build_request_message};
 use vidalia_crypto::SigningKey;
 use vidalia_types::{
     AccountId, ByteString, DealId, Extension, Height, LEDGER_ACCOUNT, PublicKey, Signature, Signer,
     limits::MAX_OPERATIONS,
 };
 use vidalia_workflows::deals::{
-    DealFile, DealOptions, DealReview, DealStatus, PartyStep, determine_ending, draft_deal,
-    plan_signing, review_deal,
+    CreatedIds, DealFile, DealOptions, DealReview, DealStatus, PartyStep, determine_ending,
+    draft_deal, plan_signing, review_deal,
 };
 
 use crate::{
@@ -255,6 +255,9 @@ pub struct DealOutcome {
     /// The block in which the deal committed, unless the operators have pruned it.
     #[serde(skip_serializing_if = "Option::is_none")]
     height: Option<Height>,
+    /// What the deal has created, unless they have pruned that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    created: Option<CreatedIds>,
     /// The request of this call, unless an earlier one has committed the deal.
     #[serde(skip_serializing_if = "Option::is_none")]
     request: Option<RequestOutcome>,
@@ -276,31 +279,25 @@ pub async fn submit_deal(
         .await?;
     let acknowledgment = client.submit_request(&request).await?;
     gateway.reader.record_block(acknowledgment.block.record);
-    let status = determine_ending(client, &file, &acknowledgment, DealStatus::Committed).await;
-    if status == DealStatus::Unknown {
+    let ending = determine_ending(client, &file, &acknowledgment, DealStatus::Committed).await;
+    if ending.status == DealStatus::Unknown {
         let message = "this request changed nothing, and the operators have not shown whether an earlier one committed the deal";
         return Err(ApiError::new(ErrorCode::OutcomeUnknown, message));
     }
-    let (block, is_success) = (acknowledgment.block.record, status == DealStatus::Committed);
+    let is_success = ending.status == DealStatus::Committed;
     let outcome = RequestOutcome::new(
         request.id,
         &RequestLookup::Acknowledged(acknowledgment.into()),
         Some(&operations),
     );
-    let (height, request) = match (is_success, outcome.is_committed()) {
-        (true, false) => match client.find_deal(&file.deal, block.timestamp_ms).await? {
-            DealHistory::Committed(result) => (Some(result.height), None),
-            DealHistory::Uncommitted | DealHistory::Unknown => (None, None),
-        },
-        _ => (is_success.then_some(block.height), Some(outcome)),
-    };
     Ok(Verdict {
         is_success,
         body: DealOutcome {
             deal_id: file.deal.compute_id(),
-            status,
-            height,
-            request,
+            status: ending.status,
+            height: ending.commit_height,
+            created: ending.created,
+            request: Some(outcome).filter(|outcome| outcome.is_committed() || !is_success),
         },
     })
 }

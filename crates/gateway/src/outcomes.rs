@@ -42,7 +42,8 @@ pub struct RequestOutcome {
     /// Why a request about a deal was rejected.
     #[serde(skip_serializing_if = "Option::is_none")]
     obstacle: Option<Obstacle>,
-    /// In the answer to a committed submission, the receipts that it created.
+    /// In the answer to a committed submission, the receipts that it created, unless the operators do
+    /// not state their ids.
     #[serde(skip_serializing_if = "Option::is_none")]
     new_receipts: Option<Vec<ReceiptId>>,
     /// The text of a file for `vidalia verify`. Without it, more members than can be faulty have
@@ -94,7 +95,7 @@ impl RequestOutcome {
                         result.outcome,
                         block.height,
                         block.timestamp_ms,
-                        result.first_receipt,
+                        Some(result.first_receipt),
                     )),
                     Some(acknowledgment),
                 )
@@ -104,7 +105,7 @@ impl RequestOutcome {
                     past.outcome,
                     past.height,
                     past.timestamp_ms,
-                    past.first_receipt.unwrap_or_default(),
+                    past.first_receipt,
                 )),
                 None,
             ),
@@ -116,13 +117,15 @@ impl RequestOutcome {
             None if *lookup == RequestLookup::Expired => RequestStatus::Expired,
             None => RequestStatus::Unknown,
         };
-        let list_new_receipts = |(operations, (.., first)): (_, (_, _, _, ReceiptId))| {
+        let list_new_receipts = |(operations, (.., first)): (_, (_, _, _, Option<ReceiptId>))| {
             let applied = list_applied_operations(operations);
             let count: u64 = applied
                 .iter()
                 .map(|operation| operation.get_definition().count_new_receipts())
                 .sum();
-            Vec::from_iter((first.0..first.0 + count).map(ReceiptId))
+            (0..count)
+                .map(|index| Some(ReceiptId(first?.0 + index)))
+                .collect()
         };
         let deal = operations.and_then(find_deal);
         let rejection = acknowledgment.filter(|_| status == RequestStatus::Rejected);
@@ -148,7 +151,7 @@ impl RequestOutcome {
                 .and_then(|((deal, _), rejection)| find_obstacle(&deal, rejection)),
             new_receipts: (operations.zip(execution))
                 .filter(|_| status == RequestStatus::Committed)
-                .map(list_new_receipts),
+                .and_then(list_new_receipts),
             acknowledgment: acknowledgment.map(format_file),
             state: None,
             state_error: None,
@@ -208,4 +211,40 @@ pub async fn resolve_request(
         }
     }
     Ok(outcome)
+}
+
+#[cfg(test)]
+mod tests {
+    use vidalia_types::{VersionedReceipt, queries::PastResult};
+
+    use super::*;
+
+    #[test]
+    fn list_new_receipts_only_from_a_known_first_id() {
+        let receipt = VersionedReceipt {
+            id: ReceiptId(7),
+            version: 0,
+        };
+        let list_new_receipts = |first_receipt, operation| {
+            let lookup = RequestLookup::Executed(PastResult {
+                outcome: Outcome::Committed,
+                height: Height(1),
+                timestamp_ms: 1,
+                first_receipt,
+                first_account: None,
+            });
+            RequestOutcome::new(RequestId::default(), &lookup, Some(&[operation])).new_receipts
+        };
+        let split = Operation::Split {
+            receipt,
+            quantities: vec![1, 2],
+        };
+        assert_eq!(list_new_receipts(None, split.clone()), None);
+        let expected = vec![ReceiptId(100), ReceiptId(101)];
+        assert_eq!(list_new_receipts(Some(expected[0]), split), Some(expected));
+        assert_eq!(
+            list_new_receipts(None, Operation::Cancel { receipt }),
+            Some(Vec::new())
+        );
+    }
 }

@@ -2,13 +2,13 @@
 
 use vidalia_storage::LogReader;
 use vidalia_types::{
-    AccountId, Batch, ExecutionRecord, Height, Outcome, RawRequest, RequestId, ResultDetail,
-    decode,
+    AccountId, Batch, ExecutionRecord, Height, Outcome, RawRequest, ReceiptId, RequestId,
+    ResultDetail, decode,
     queries::{Change, ChangeKind, PastResult, get_first_cursor},
 };
 use vidalia_verify::iterate_changes;
 
-use crate::{HistoryError, HistoryResult, reconstruction::recover_ids};
+use crate::{HistoryError, HistoryResult, reconstruction::recover_ids, signers::SignerTracker};
 
 pub(crate) struct ExecutedBlock {
     pub(crate) execution: ExecutionRecord,
@@ -58,7 +58,7 @@ impl ExecutedBlock {
     /// Calls `visit` for each request with an outcome, in order.
     pub(crate) fn visit_requests(&self, mut visit: impl FnMut(&ExecutedRequest)) {
         let mut details = self.details.iter().copied().peekable();
-        let mut changes = Vec::new();
+        let (mut changes, mut signers) = (Vec::new(), SignerTracker::default());
         for ((raw, outcome), index) in self.execution.iterate_requests(&self.batches).zip(0..) {
             let detail = details
                 .next_if(|detail| detail.result_index == index)
@@ -74,6 +74,8 @@ impl ExecutedBlock {
                     detail.first_receipt,
                     detail.first_account,
                 ));
+                let registry_id = &self.execution.digest.registry_id;
+                signers.add_signers(registry_id, (raw.get_public_key(), &body), &mut changes);
             }
             visit(&ExecutedRequest {
                 block: self,
@@ -127,7 +129,9 @@ impl ExecutedRequest<'_> {
             outcome: self.outcome,
             height: record.height,
             timestamp_ms: record.timestamp_ms,
-            first_receipt: self.changes.iter().find_map(find_new_receipt),
+            // The submission of a deal has the ids of its legs, but none of their changes.
+            first_receipt: (self.changes.iter().find_map(find_new_receipt))
+                .or(Some(self.detail.first_receipt).filter(|id| *id != ReceiptId(0))),
             first_account: Some(self.detail.first_account).filter(|id| *id != AccountId(0)),
         }
     }

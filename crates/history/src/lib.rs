@@ -27,6 +27,7 @@ mod reconstruction;
 mod requests;
 mod results;
 mod run;
+mod signers;
 
 pub use acknowledgment::read_acknowledgment;
 pub use blocks_tree::{BlocksTree, hash_block_record, hash_record, parse_frontier, read_frontier};

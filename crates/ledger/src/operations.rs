@@ -8,13 +8,7 @@ use vidalia_types::{
     limits::{MAX_QUANTITY, MAX_SPLIT_PARTS, MAX_TERMS_BYTES},
 };
 
-use crate::{
-    error::require,
-    records::ReceiptRecord,
-    sites::{add_outstanding, subtract_outstanding},
-    splits::check_split_limits,
-    tables::Tables,
-};
+use crate::{error::require, records::ReceiptRecord, splits::check_split_limits, tables::Tables};
 
 /// From protocol version 2, the last receipt version that an operation with a recipient consumes. The later
 /// ones suffice to end a pledge and then to split or cancel the receipt, so no version wraps.
@@ -70,7 +64,7 @@ impl Tables {
 
     /// Removes a cancelled `receipt` from the totals and the counts of its site.
     pub(crate) fn remove_outstanding(&mut self, receipt: &Receipt) -> Result<(), Outcome> {
-        subtract_outstanding(self.sites.edit_site(receipt.site)?, receipt)?;
+        (self.sites.edit_site(receipt.site)?).subtract_outstanding(receipt)?;
         (self.active.edit_counts(receipt.site)).retire_receipt(self.splits.is_part(receipt));
         Ok(())
     }
@@ -190,7 +184,7 @@ impl Tables {
         self.active.edit_counts(issuance.site).issued_count += 1;
         self.check_receipt_limits(issuance.site, 1)?;
         let site = self.sites.edit_site(issuance.site)?;
-        add_outstanding(site, &receipt)?;
+        site.add_outstanding(&receipt)?;
         site.next_serial += 1;
         self.receipts
             .push_record(ReceiptRecord::from_receipt(&receipt));

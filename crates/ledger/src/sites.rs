@@ -1,15 +1,13 @@
-//! The sites tree and the accounting of outstanding quantities.
+//! The sites tree.
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use vidalia_merkle::{compute_head, hash_leaves};
 use vidalia_types::{
-    AccountId, Hash, Mass, Outcome, OutstandingTotal, Receipt, Site, SiteId, SiteLimits, TreeHead,
-    encode, hash_leaf,
-    limits::{MAX_QUANTITY, MAX_SITE_TOTALS},
+    AccountId, Hash, Outcome, Site, SiteId, SiteLimits, TreeHead, encode, hash_leaf,
 };
 
-use crate::{error::require, quota_sums::QuotaSums};
+use crate::quota_sums::QuotaSums;
 
 /// All sites and their leaf hashes.
 #[derive(Clone)]
@@ -143,43 +141,4 @@ impl SiteTree {
         self.changed_indexes.clear();
         self.head = compute_head(list.leaf_hashes.clone());
     }
-}
-
-fn find_total(site: &Site, receipt: &Receipt) -> Result<usize, usize> {
-    let key = (receipt.commodity, receipt.unit);
-    (site.totals).binary_search_by_key(&key, |total| (total.commodity, total.unit))
-}
-
-/// Adds the quantity of `receipt` to the totals of `site`. On error the caller rolls back.
-pub(crate) fn add_outstanding(site: &mut Site, receipt: &Receipt) -> Result<(), Outcome> {
-    let index = find_total(site, receipt).unwrap_or_else(|index| {
-        let total = OutstandingTotal {
-            commodity: receipt.commodity,
-            unit: receipt.unit,
-            quantity: 0,
-        };
-        site.totals.insert(index, total);
-        index
-    });
-    require(site.totals.len() <= MAX_SITE_TOTALS, Outcome::QuotaExceeded)?;
-    let quantity = site.totals[index].quantity.saturating_add(receipt.quantity);
-    site.totals[index].quantity = quantity;
-    let masses = (site.totals.iter()).map(|total| Mass::from_quantity(total.quantity, total.unit));
-    require(
-        quantity <= MAX_QUANTITY
-            && masses.sum::<Mass>() <= Mass::from_tonnes(site.limits.capacity_tonnes),
-        Outcome::CapacityExceeded,
-    )
-}
-
-/// Subtracts the quantity of the active `receipt` from the totals of `site`. It fails only on a
-/// corrupt snapshot that is not yet verified.
-pub(crate) fn subtract_outstanding(site: &mut Site, receipt: &Receipt) -> Result<(), Outcome> {
-    let index = find_total(site, receipt).map_err(|_| Outcome::InvalidQuantity)?;
-    let quantity = &mut site.totals[index].quantity;
-    *quantity = (quantity.checked_sub(receipt.quantity)).ok_or(Outcome::InvalidQuantity)?;
-    if *quantity == 0 {
-        site.totals.remove(index);
-    }
-    Ok(())
 }

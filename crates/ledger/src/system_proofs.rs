@@ -1,5 +1,7 @@
 //! Proofs of the system table.
 
+use std::ops::Range;
+
 use vidalia_merkle::append_path;
 use vidalia_types::{
     Checkpoint, SYSTEM_TABLE_INDEX, SystemInclusion, SystemKey, SystemProof, limits::FORMAT_VERSION,
@@ -8,6 +10,16 @@ use vidalia_types::{
 use crate::{LedgerReader, LedgerResult};
 
 impl LedgerReader {
+    /// Returns whether a restart before `checkpoint` has voided the deals with `interval_ms`.
+    pub fn is_deal_void(
+        &self,
+        checkpoint: &Checkpoint,
+        interval_ms: Range<u64>,
+    ) -> LedgerResult<bool> {
+        let view = self.shared.views.lock().find_state(checkpoint)?;
+        Ok((view.governance.state.get_exclusions()).overlaps_interval(interval_ms))
+    }
+
     /// Proves the record of `key`, or its absence, against `checkpoint`.
     pub fn prove_system_record(
         &self,

@@ -8,6 +8,7 @@
 //! | `GET /v1/sites/{id}/active` | [`IdCursor`], `ProofQuery`, [`DigestQuery`] | [`IdPage`] |
 //! | `GET /v1/sites/{id}/numbers` | [`NumberQuery`] | [`NumberMatches`] |
 //! | `GET /v1/sites/{id}/serials` | [`SerialRange`], `ProofQuery` | `ReceiptsRequest` |
+//! | `GET /v1/deals/validity` | [`DealInterval`], `ProofQuery` | [`DealValidity`] |
 //! | `GET /v1/receipts/{id}/history` | [`PageQuery`], [`CursorPeriodQuery`], [`HeightRange`], [`DigestQuery`] | [`ChangePage`] |
 //! | `GET /v1/changes` | the same, and [`ChangeFilter`] | [`ChangePage`] |
 //! | `GET /v1/requests/{id}/history` | | [`crate::signed_history::SignedHistory`] |
@@ -120,6 +121,24 @@ impl SuspendedSites {
     }
 }
 
+/// The time during which a deal can commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
+pub struct DealInterval {
+    /// The start of the deal.
+    pub valid_from_ms: u64,
+    /// Its deadline.
+    pub deadline_ms: u64,
+}
+
+/// The response of `GET /v1/deals/validity`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
+pub struct DealValidity {
+    /// Whether a restart has voided the deals with that start and deadline.
+    pub is_void: bool,
+}
+
 /// Selects a page of ids.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Deserialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline))]
@@ -163,6 +182,8 @@ impl IdPage {
 pub struct NumberQuery {
     /// The fingerprint of the number.
     pub fingerprint: u64,
+    /// Also selects the numbers with this similarity hash.
+    pub similarity_hash: Option<u32>,
     /// The size of the terms tree in the state to search.
     pub terms_count: u64,
     /// The least serial to return.
@@ -178,7 +199,7 @@ pub struct NumberMatches {
     pub generated_count: u64,
     /// The site's next serial in the searched state.
     pub next_serial: u64,
-    /// The first 64 serials whose numbers have the fingerprint.
+    /// The first 64 serials whose numbers have the fingerprint or the similarity hash.
     pub serials: Vec<u64>,
 }
 
@@ -264,9 +285,13 @@ pub struct Change {
     /// The loan that the pledgor named.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference: Option<String>,
-    /// The key that signed: the account's or a delegate's. Absent if the ledger derived the request.
+    /// The key that signed: the account's or a delegate's. Absent if the ledger derived the request,
+    /// except that the feed gives an operation on a part the key of the request that created it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub key: Option<PublicKey>,
+    /// In the feed, the keys other than `key` that signed the leg, or the legs of a lock.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cosigners: Vec<PublicKey>,
     /// The hash of the document under which the registrar acts.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub order: Option<Hash>,

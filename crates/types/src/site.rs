@@ -4,8 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, AccountId, Checkpoint, CommodityId, Hash, Outcome, SiteId, SiteLimits, StateSummary,
-    Unit,
+    Account, AccountId, Checkpoint, CommodityId, Hash, Mass, Outcome, Receipt, SiteId, SiteLimits,
+    StateSummary, Unit,
+    limits::{MAX_QUANTITY, MAX_SITE_TOTALS},
 };
 
 /// The sum of a site's active receipts with one commodity and one unit.
@@ -48,6 +49,50 @@ impl Site {
             _ if self.next_serial != serial => Err(Outcome::WrongSerial),
             _ => Ok(()),
         }
+    }
+
+    fn find_total(&self, receipt: &Receipt) -> Result<usize, usize> {
+        let key = (receipt.commodity, receipt.unit);
+        (self.totals).binary_search_by_key(&key, |total| (total.commodity, total.unit))
+    }
+
+    /// Adds the quantity of `receipt` to the totals. On error the caller rolls back.
+    pub fn add_outstanding(&mut self, receipt: &Receipt) -> Result<(), Outcome> {
+        let index = self.find_total(receipt).unwrap_or_else(|index| {
+            let total = OutstandingTotal {
+                commodity: receipt.commodity,
+                unit: receipt.unit,
+                quantity: 0,
+            };
+            self.totals.insert(index, total);
+            index
+        });
+        if self.totals.len() > MAX_SITE_TOTALS {
+            return Err(Outcome::QuotaExceeded);
+        }
+        let quantity = self.totals[index].quantity.saturating_add(receipt.quantity);
+        self.totals[index].quantity = quantity;
+        let masses =
+            (self.totals.iter()).map(|total| Mass::from_quantity(total.quantity, total.unit));
+        let is_within_capacity = quantity <= MAX_QUANTITY
+            && masses.sum::<Mass>() <= Mass::from_tonnes(self.limits.capacity_tonnes);
+        is_within_capacity
+            .then_some(())
+            .ok_or(Outcome::CapacityExceeded)
+    }
+
+    /// Subtracts the quantity of the active `receipt` from the totals. In the ledger, it fails only
+    /// on a corrupt snapshot that is not yet verified.
+    pub fn subtract_outstanding(&mut self, receipt: &Receipt) -> Result<(), Outcome> {
+        let index = self
+            .find_total(receipt)
+            .map_err(|_| Outcome::InvalidQuantity)?;
+        let quantity = &mut self.totals[index].quantity;
+        *quantity = (quantity.checked_sub(receipt.quantity)).ok_or(Outcome::InvalidQuantity)?;
+        if *quantity == 0 {
+            self.totals.remove(index);
+        }
+        Ok(())
     }
 }
 

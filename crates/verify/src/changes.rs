@@ -145,6 +145,7 @@ impl ChangeBuilder<'_> {
             cause: self.cause,
             reference: parties.pledgee.and_then(|_| self.reference.clone()),
             key: self.key,
+            cosigners: Vec::new(),
             order: self.order.map(|cause| cause.order),
             owner: self.order.map(|cause| cause.owner),
             due_ms: self.order.and_then(|cause| cause.due_ms),

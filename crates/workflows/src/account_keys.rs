@@ -208,7 +208,19 @@ pub async fn bind_key(
     read_key_report(path)
 }
 
-/// Returns the operation that makes the key at `new_key_path` the signing key of `account`. It first
+/// A replacement of the keys of an account, and the proved state that it would change.
+#[derive(Debug)]
+pub struct KeyReplacement {
+    pub operation: Operation,
+    /// The account's signing key, and its recovery key if it has one.
+    pub current_keys: Vec<PublicKey>,
+    /// Whether those are already the keys of `operation`.
+    pub is_applied: bool,
+    /// The delegates that `operation` deletes.
+    pub delegate_keys: Vec<PublicKey>,
+}
+
+/// Plans the operation that makes the key at `new_key_path` the signing key of `account`. It first
 /// checks that the key can sign and records `account` in that file, so that an
 /// interruption of the request loses nothing.
 pub async fn plan_key_replacement(
@@ -217,29 +229,32 @@ pub async fn plan_key_replacement(
     new_key_path: &Path,
     recovery_key_change: RecoveryKeyChange,
     read_secret: SecretReader<'_>,
-) -> Result<Operation> {
+) -> Result<KeyReplacement> {
     let mut new_key = StoredKey::load_file(new_key_path)?;
     if let Some(other) = new_key.account.filter(|other| *other != account) {
         return Err(WorkflowError::BoundKey(other));
     }
     probe_signer(&new_key.open_signer(read_secret)?).await?;
     let proof = (client.fetch_account_proof(account, ProofTarget::get_current())).await?;
-    let mut current_recovery_key = proof.leaf.recovery_key;
-    if current_recovery_key == Some(INHERITED_LOCKS_KEY) {
-        let target = ProofTarget::Period(proof.checkpoint.period);
-        let locks = client
-            .fetch_authority(account, target)
-            .await?
-            .inherited_locks;
-        current_recovery_key = locks.and_then(|locks| locks.recovery_key);
-    }
+    let target = ProofTarget::Period(proof.checkpoint.period);
+    let authority = client.fetch_authority(account, target).await?;
+    let current_recovery_key = match proof.leaf.recovery_key {
+        Some(INHERITED_LOCKS_KEY) => {
+            (authority.inherited_locks).and_then(|locks| locks.recovery_key)
+        }
+        recovery_key => recovery_key,
+    };
     new_key.record_account(account)?;
-    Ok(Operation::RotateKey {
-        key: new_key.public_key,
-        recovery_key: match recovery_key_change {
-            RecoveryKeyChange::Keep => current_recovery_key,
-            RecoveryKeyChange::Replace(key) => Some(key),
-            RecoveryKeyChange::Remove => None,
-        },
+    let key = new_key.public_key;
+    let recovery_key = match recovery_key_change {
+        RecoveryKeyChange::Keep => current_recovery_key,
+        RecoveryKeyChange::Replace(key) => Some(key),
+        RecoveryKeyChange::Remove => None,
+    };
+    Ok(KeyReplacement {
+        operation: Operation::RotateKey { key, recovery_key },
+        current_keys: Vec::from_iter([proof.leaf.key].into_iter().chain(current_recovery_key)),
+        is_applied: (proof.leaf.key, current_recovery_key) == (key, recovery_key),
+        delegate_keys: Vec::from_iter(authority.delegates.iter().map(|state| state.delegate.key)),
     })
 }

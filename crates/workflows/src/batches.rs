@@ -15,7 +15,7 @@ use vidalia_client::{SignedRequest, SubmitError, SubmitResult};
 use crate::Context;
 
 /// The size of the first batch. It takes 1 s at 64 kbit/s, and hedged copies share that link.
-const MIN_BATCH_BYTES: usize = 8 * 1024;
+pub const MIN_BATCH_BYTES: usize = 8 * 1024;
 const MAX_BATCH_BYTES: usize = 4 * 1024 * 1024;
 /// Half of the time for which an operator waits for a body.
 const TARGET_DURATION_MS: usize = 5_000;

@@ -4,7 +4,7 @@ use std::{future::pending, io, path::Path};
 
 use futures_util::{FutureExt, future::BoxFuture};
 use vidalia_client::{Client, ProofTarget, RequestSigner, SignedRequest, SubmitError};
-use vidalia_types::{AccountId, AccountProof, Acknowledgment, Operation, Signer};
+use vidalia_types::{AccountId, AccountProof, Acknowledgment, DelegateState, Operation, Signer};
 
 use crate::WorkflowError;
 
@@ -50,25 +50,29 @@ impl Context<'_> {
             .await
     }
 
-    /// Returns a proof of `account`, if `key` is its key or that of a delegate.
+    /// Returns a proof of `account` if `key` is its key, and also the delegate if it is that of one.
     pub(crate) async fn prove_signer(
         &self,
         target: ProofTarget,
-    ) -> Result<AccountProof, WorkflowError> {
-        let proof = self
-            .client
-            .fetch_account_proof(self.account, target)
-            .await?;
+    ) -> Result<(AccountProof, Option<DelegateState>), WorkflowError> {
+        let (client, account) = (self.client, self.account);
+        let proof = client.fetch_account_proof(account, target).await?;
         let (expected, actual) = (proof.leaf.key, self.key.get_public_key());
+        if expected == actual {
+            return Ok((proof, None));
+        }
         let target = ProofTarget::Period(proof.checkpoint.period);
-        let fetch_authority = || self.client.fetch_authority(self.account, target);
-        if expected != actual && fetch_authority().await?.find_delegate(&actual).is_none() {
-            return Err(WorkflowError::WrongKey {
-                account: self.account,
+        match client
+            .fetch_authority(account, target)
+            .await?
+            .find_delegate(&actual)
+        {
+            Some(delegate) => Ok((proof, Some(delegate.clone()))),
+            None => Err(WorkflowError::WrongKey {
+                account,
                 expected,
                 actual,
-            });
+            }),
         }
-        Ok(proof)
     }
 }

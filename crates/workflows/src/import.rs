@@ -2,7 +2,7 @@
 
 use jiff::tz::Offset;
 use serde::Serialize;
-use vidalia_book::{Book, Entry, ExpectedTotal, FileFormat, Row, Totals, UnitWeight};
+use vidalia_book::{Book, Entry, FileFormat, Row, Totals, UnitWeight};
 use vidalia_client::ProofTarget;
 use vidalia_types::{Operation, ReceiptId};
 
@@ -41,13 +41,12 @@ pub struct Import<'a> {
     report: ImportReport,
 }
 
-/// Compares `book`, which was read with `format`, with `expected_totals` and with the signer's site
+/// Compares `book`, which was read with `format`, with its expected totals and with the signer's site
 /// at `target`.
 pub async fn plan_import<'a>(
     context: Context<'a>,
     book: &'a Book,
     format: &FileFormat,
-    expected_totals: &[ExpectedTotal],
     target: ProofTarget,
 ) -> Result<Import<'a>, WorkflowError> {
     let (mut totals, mut pledged_count) = (Totals::default(), 0);
@@ -59,7 +58,8 @@ pub async fn plan_import<'a>(
     let mut plan = issuer.plan_rows(&book.rows).await?;
     plan.problems.rows.extend_from_slice(&book.errors);
     plan.problems.file.extend(
-        (expected_totals.iter()).filter_map(|expected| totals.check_total(expected, format).err()),
+        (format.expected_totals.iter())
+            .filter_map(|expected| totals.check_total(expected, format).err()),
     );
     let report = ImportReport {
         row_count: book.row_count,
@@ -184,7 +184,7 @@ pub async fn plan_issue(
         existing_rows,
         mut problems,
         ..
-    } = issuer.plan_rows(&rows).await?;
+    } = issuer.plan_deal_rows(&rows).await?;
     (problems.file).extend(
         existing_rows
             .iter()

@@ -12,7 +12,8 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use vidalia_book::{
-    build_number_key, build_ungrouped_key, compute_number_fingerprint, parse_terms,
+    build_number_key, build_similarity_key, compute_number_fingerprint, compute_similarity_hash,
+    parse_terms,
 };
 use vidalia_client::{Client, DownloadWindow, ProofTarget, ReadError};
 use vidalia_storage::{DiskFileSystem, read_atomic_file, write_atomic_file};
@@ -26,7 +27,7 @@ use vidalia_verify::list_left_siblings;
 
 use crate::{Context, WorkflowError, error::Result};
 
-const CACHE_VERSION: u32 = 4;
+const CACHE_VERSION: u32 = 5;
 /// Fewer new serials than this are verified again faster than the cache is rewritten.
 const MIN_UNCACHED_SERIALS: u64 = 2_000;
 const MAX_CONCURRENT_PAGES: usize = 8;
@@ -61,7 +62,7 @@ impl IssuedReceipt {
     }
 }
 
-/// Every receipt number with a serial below `next_serial`, or all with `sole_fingerprint`.
+/// Every receipt number with a serial below `next_serial`, or all that resemble `sole_number`.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct IssuedNumbers {
     /// Identifies the group key, the registry and the site.
@@ -75,14 +76,14 @@ pub struct IssuedNumbers {
     receipts: BTreeMap<Digest, IssuedReceipt>,
     /// The numbers that other software has issued again.
     repeated_numbers: BTreeSet<Digest>,
-    /// By `build_ungrouped_key`, the first receipt whose number has thousands separators.
-    grouped_numbers: BTreeMap<Digest, ReceiptId>,
+    /// The first receipt of each `build_similarity_key`.
+    similar_numbers: BTreeMap<Digest, ReceiptId>,
     #[borsh(skip)]
     last_receipt: Option<IssuedReceipt>,
     #[borsh(skip)]
     cached_serial: u64,
     #[borsh(skip)]
-    sole_fingerprint: Option<u64>,
+    sole_number: Option<String>,
 }
 
 /// Returns the directory and the name of `cache_file`.
@@ -108,13 +109,13 @@ impl IssuedNumbers {
     /// Returns an empty set that will keep only `receipt_number` and those that resemble it.
     pub fn from_sole_number(receipt_number: &str) -> Self {
         Self {
-            sole_fingerprint: Some(compute_number_fingerprint(receipt_number)),
+            sole_number: Some(receipt_number.to_owned()),
             ..Self::default()
         }
     }
 
     pub fn has_sole_number(&self) -> bool {
-        self.sole_fingerprint.is_some()
+        self.sole_number.is_some()
     }
 
     /// Returns the unknown serials of `site` with the sole number in `state`, or `None` if there is
@@ -125,16 +126,25 @@ impl IssuedNumbers {
         site: SiteId,
         state: &StateSummary,
     ) -> Result<Option<NumberMatches>> {
-        let Some(fingerprint) = self.sole_fingerprint else {
+        let Some(number) = &self.sole_number else {
             return Ok(None);
         };
         let query = NumberQuery {
-            fingerprint,
+            fingerprint: compute_number_fingerprint(number),
+            similarity_hash: Some(compute_similarity_hash(number)),
             terms_count: state.terms.size,
             first_serial: self.next_serial,
         };
         match client.fetch_number_matches(site, query).await {
-            Err(ReadError::Refused(error)) if error.code == ErrorCode::Disabled => Ok(None),
+            // Operators of release 0.3.0 refuse `similarity_hash` as malformed.
+            Err(ReadError::Refused(error))
+                if matches!(
+                    error.code,
+                    ErrorCode::Disabled | ErrorCode::MalformedRequest
+                ) =>
+            {
+                Ok(None)
+            }
             result => {
                 Ok(Some(result?).filter(|matches| matches.serials.len() < MAX_NUMBER_MATCHES))
             }
@@ -329,10 +339,8 @@ impl IssuedNumbers {
             } else {
                 self.receipts.insert(key, receipt);
             }
-            let ungrouped_key = compute_digest(build_ungrouped_key(number).as_bytes());
-            if ungrouped_key != key {
-                self.grouped_numbers.entry(ungrouped_key).or_insert(id);
-            }
+            let similarity_key = compute_digest(build_similarity_key(number).as_bytes());
+            self.similar_numbers.entry(similarity_key).or_insert(id);
         }
     }
 
@@ -342,11 +350,10 @@ impl IssuedNumbers {
         self.repeated_numbers.contains(&key)
     }
 
-    /// Returns a receipt whose number is `receipt_number` if thousands separators are ignored.
+    /// Returns the first receipt whose number resembles `receipt_number`.
     pub fn find_similar_receipt(&self, receipt_number: &str) -> Option<ReceiptId> {
-        let key = build_ungrouped_key(receipt_number);
-        let grouped_id = self.grouped_numbers.get(&compute_digest(key.as_bytes()));
-        (grouped_id.copied()).or_else(|| Some(self.find_receipt(&key)?.id))
+        let key = compute_digest(build_similarity_key(receipt_number).as_bytes());
+        self.similar_numbers.get(&key).copied()
     }
 
     /// Returns the first receipt with `receipt_number`.
@@ -371,7 +378,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn decode_cache_of_version_4() {
+    fn decode_cache_of_version_5() {
         let entry = (compute_digest(b"number"), 4u64, compute_digest(b"terms"));
         let bytes = vidalia_types::encode(&(
             [1u8; 32],
@@ -380,7 +387,7 @@ mod tests {
             Some([5u8; 32]),
             vec![entry],
             vec![entry.0],
-            vec![(compute_digest(b"1001"), 6u64)],
+            vec![(compute_digest(b"(1001)"), 6u64)],
         ));
         let cache: IssuedNumbers = vidalia_types::decode(&bytes).unwrap();
         assert_eq!(

@@ -11,14 +11,16 @@ use jiff::{Timestamp, civil::Date, tz::Offset};
 use vidalia_book::{Entry, Row, RowError, compute_number_fingerprint, parse_terms};
 use vidalia_client::{BlockQuery, Client, ProofTarget, ReadError, SignedRequest};
 use vidalia_types::{
-    Acknowledgment, Height, Issuance, Mass, Operation, Outcome, ReceiptId, SiteProof, StateSummary,
+    Acknowledgment, Consent, DelegateState, Height, Issuance, Mass, Operation, Outcome, Permission,
+    ReceiptId, Site, SiteProof, StateSummary,
     limits::{MAX_OPERATIONS, MAX_REQUEST_BYTES, MAX_SITE_TOTALS},
     queries::SiteQuota,
 };
 
 use crate::{
     Context, WorkflowError,
-    batches::{BatchSubmitter, MAX_SIGNING_DURATION},
+    authorities::{ConsentList, find_delegate_problem},
+    batches::{BatchSubmitter, MAX_SIGNING_DURATION, MIN_BATCH_BYTES},
     cancellations::find_cancelled_receipts,
     error::Result,
     get_variant_name,
@@ -42,6 +44,8 @@ pub struct Issuer<'c> {
     context: Context<'c>,
     batches: BatchSubmitter,
     site: SiteProof,
+    /// The delegate that signs, at the checkpoint of `site`.
+    delegate: Option<DelegateState>,
     numbers: IssuedNumbers,
     /// The number of receipts for which this issuer has an acknowledgment.
     pub issued_count: usize,
@@ -61,11 +65,29 @@ pub struct Plan<'a> {
     pub problems: Problems,
 }
 
-/// Returns a proof of the site whose warehouse signs.
-async fn prove_site(context: Context<'_>, target: ProofTarget) -> Result<SiteProof> {
-    let account = context.prove_signer(target).await?;
-    (context.client.find_warehouse_site(&account).await?)
-        .ok_or(WorkflowError::NotWarehouse(context.account))
+/// Returns a proof of the site whose warehouse signs, and the delegate that signs for it, if any.
+async fn prove_site(
+    context: Context<'_>,
+    target: ProofTarget,
+) -> Result<(SiteProof, Option<DelegateState>)> {
+    let (account, delegate) = context.prove_signer(target).await?;
+    let site = context.client.find_warehouse_site(&account).await?;
+    Ok((
+        site.ok_or(WorkflowError::NotWarehouse(context.account))?,
+        delegate,
+    ))
+}
+
+/// Returns how many of `count` receipts `site` may issue. Its proof does not tell how many receipts
+/// are retired, so the operators are asked if that matters.
+pub async fn count_issuable_receipts(client: &Client, site: &Site, count: u64) -> Result<u64> {
+    if count <= site.limits.receipt_quota.saturating_sub(site.receipt_count) {
+        return Ok(count);
+    }
+    let select_count =
+        |quota: SiteQuota| count.min(quota.serial_limit.saturating_sub(site.next_serial));
+    let path = format!("/v1/sites/{}/quota", site.id);
+    Ok(client.fetch_agreed_json(&path, select_count).await?)
 }
 
 async fn fetch_block_state(client: &Client, query: BlockQuery) -> Result<StateSummary> {
@@ -73,11 +95,16 @@ async fn fetch_block_state(client: &Client, query: BlockQuery) -> Result<StateSu
 }
 
 impl<'c> Issuer<'c> {
-    fn new(context: Context<'c>, site: SiteProof, numbers: IssuedNumbers) -> Self {
+    fn new(
+        context: Context<'c>,
+        (site, delegate): (SiteProof, Option<DelegateState>),
+        numbers: IssuedNumbers,
+    ) -> Self {
         Self {
             context,
             batches: BatchSubmitter::default(),
             site,
+            delegate,
             numbers,
             issued_count: 0,
             has_default_date: false,
@@ -89,7 +116,7 @@ impl<'c> Issuer<'c> {
     /// Proves the signer's site, and reads its receipt numbers up to the checkpoint `target`.
     pub async fn open(context: Context<'c>, target: ProofTarget) -> Result<Self> {
         let site = prove_site(context, target).await?;
-        let numbers = IssuedNumbers::fetch_all(context, &site).await?;
+        let numbers = IssuedNumbers::fetch_all(context, &site.0).await?;
         Ok(Self::new(context, site, numbers))
     }
 
@@ -97,7 +124,7 @@ impl<'c> Issuer<'c> {
     pub async fn open_for_number(context: Context<'c>, receipt_number: &str) -> Result<Self> {
         let site = prove_site(context, ProofTarget::Current).await?;
         let mut numbers = IssuedNumbers::from_sole_number(receipt_number);
-        numbers.update(context, &site).await?;
+        numbers.update(context, &site.0).await?;
         Ok(Self::new(context, site, numbers))
     }
 
@@ -140,8 +167,68 @@ impl<'c> Issuer<'c> {
         Some(self.numbers.find_receipt(receipt_number)?.id)
     }
 
-    /// Compares `rows` with the proved state.
+    /// Compares `rows` with the proved state, for requests of the signer alone.
     pub async fn plan_rows<'a>(&self, rows: &'a [Row<Entry>]) -> Result<Plan<'a>> {
+        let mut plan = self.plan_deal_rows(rows).await?;
+        (plan.problems.rows).extend(self.check_consents(&plan.new_rows).await?);
+        (plan.problems.file).extend(self.check_delegate(&plan.new_rows)?);
+        Ok(plan)
+    }
+
+    /// Refuses each of `rows` whose holder or pledgee requires consent.
+    async fn check_consents(&self, rows: &[&Row<Entry>]) -> Result<Vec<RowError>> {
+        let mut recipients = Vec::new();
+        for Row { line, value: entry } in rows {
+            recipients.push((*line, "holder", entry.holder, Consent::ISSUES));
+            recipients.extend((entry.pledgee).map(|id| (*line, "pledgee", id, Consent::PLEDGES)));
+        }
+        let ids = recipients.iter().map(|(_, _, id, _)| *id).collect();
+        let Context {
+            client, account, ..
+        } = self.context;
+        let target = ProofTarget::NotBefore(self.site.checkpoint.period);
+        let consents = ConsentList::fetch_consents(client, account, ids, target).await?;
+        let errors = recipients
+            .into_iter()
+            .filter_map(|(line, column, id, kind)| {
+                Some(RowError::new(
+                    line,
+                    column,
+                    id,
+                    consents.find_refusal(id, kind)?,
+                ))
+            });
+        Ok(errors.collect())
+    }
+
+    /// Returns why the signing delegate, if any, cannot issue all of `rows`.
+    fn check_delegate(&self, rows: &[&Row<Entry>]) -> Result<Option<String>> {
+        let Some(delegate) = &self.delegate else {
+            return Ok(None);
+        };
+        // The ledger rounds each request up to a gram. Beyond the first, any may have only one row.
+        let (mut masses, mut byte_count) = (Vec::<Mass>::new(), 0);
+        for (index, row) in rows.iter().enumerate() {
+            let is_in_first_request = byte_count < MIN_BATCH_BYTES && index < MAX_OPERATIONS - 1;
+            match masses.last_mut() {
+                Some(mass) if is_in_first_request => *mass += row.value.mass,
+                _ => masses.push(row.value.mass),
+            }
+            if is_in_first_request {
+                byte_count += OPERATION_BYTES + self.build_issuance(&row.value, 0)?.terms.0.len();
+            }
+        }
+        let now_ms = self.site.state.timestamp_ms;
+        Ok(find_delegate_problem(
+            delegate,
+            now_ms,
+            Permission::Issue,
+            &masses,
+        ))
+    }
+
+    /// Like `plan_rows`, for a deal, which gets the signatures of approvers and recipients later.
+    pub async fn plan_deal_rows<'a>(&self, rows: &'a [Row<Entry>]) -> Result<Plan<'a>> {
         let mut plan = Plan {
             new_rows: Vec::new(),
             existing_rows: Vec::new(),
@@ -156,7 +243,7 @@ impl<'c> Issuer<'c> {
                 }
                 Some(issued) => conflicts.push((row, issued.id)),
                 None => {
-                    plan.problems.rows.extend(self.check_separators(row));
+                    plan.problems.rows.extend(self.check_spelling(row));
                     plan.new_rows.push(row);
                 }
             }
@@ -172,18 +259,22 @@ impl<'c> Issuer<'c> {
         }
         self.resolve_conflicts(&conflicts, &mut plan).await?;
         plan.problems.rows.extend(self.check_dates(&plan.new_rows)?);
-        let available_count = self.count_issuable_rows(plan.new_rows.len() as u64).await?;
+        let (client, row_count) = (self.context.client, plan.new_rows.len() as u64);
+        let available_count = match self.checks_quota {
+            true => count_issuable_receipts(client, &self.site.leaf, row_count).await?,
+            false => row_count,
+        };
         plan.problems.file = self.check_limits(&plan.new_rows, available_count);
         Ok(plan)
     }
 
-    /// Refuses the new `row` if its unconfirmed number is an issued one except for separators.
-    fn check_separators(&self, row: &Row<Entry>) -> Option<RowError> {
+    /// Refuses the new `row` if its unconfirmed number resembles an issued one.
+    fn check_spelling(&self, row: &Row<Entry>) -> Option<RowError> {
         let number = &row.value.receipt_number;
         let id = (self.numbers.find_similar_receipt(number))
             .filter(|_| !row.value.is_number_confirmed)?;
         let message = format!(
-            "receipt {id} was issued with this number and other thousands separators; write it as it was issued, or put an apostrophe before it if it is a receipt of its own"
+            "receipt {id} was issued with this number in another spelling or with other separators; write it as it was issued, or put an apostrophe before it if it is a receipt of its own"
         );
         Some(RowError::new(row.line, "receipt_number", number, message))
     }
@@ -262,25 +353,6 @@ impl<'c> Issuer<'c> {
         }
         plan.existing_rows.sort_unstable();
         Ok(())
-    }
-
-    /// Returns how many of `row_count` receipts the site may issue. Its proof does not tell how
-    /// many receipts are retired, so the operators are asked if that matters.
-    async fn count_issuable_rows(&self, row_count: u64) -> Result<u64> {
-        let site = &self.site.leaf;
-        if !self.checks_quota
-            || row_count <= site.limits.receipt_quota.saturating_sub(site.receipt_count)
-        {
-            return Ok(row_count);
-        }
-        let select_count =
-            |quota: SiteQuota| row_count.min(quota.serial_limit.saturating_sub(site.next_serial));
-        let path = format!("/v1/sites/{}/quota", site.id);
-        Ok(self
-            .context
-            .client
-            .fetch_agreed_json(&path, select_count)
-            .await?)
     }
 
     /// Describes each limit of the site that issuing all of `rows` would exceed.
@@ -365,14 +437,8 @@ impl<'c> Issuer<'c> {
             if self.try_skip_other_numbers(&rejection).await? {
                 continue;
             }
-            self.site = self
-                .context
-                .client
-                .fetch_site_proof(
-                    self.site.leaf.id,
-                    ProofTarget::from_acknowledgment(&rejection),
-                )
-                .await?;
+            let target = ProofTarget::from_acknowledgment(&rejection);
+            (self.site, self.delegate) = prove_site(self.context, target).await?;
             self.numbers.update(self.context, &self.site).await?;
             plan = self.plan_rows(rows).await?;
         }
@@ -515,6 +581,10 @@ fn describe_difference(issued: &[u8], new: &[u8], ignored_fields: &[&str]) -> Op
     let [issued, mut new] = [issued, new].map(|terms| parse_terms(terms).unwrap_or_default());
     // Earlier releases issued the parts of an export without this field.
     new.retain(|key, _| key != "exported_receipt_id" || issued.contains_key(key));
+    // The terms of other software, and those of a test registry, may name no party.
+    if !issued.contains_key("issued_to") {
+        new.retain(|key, _| !matches!(key.as_str(), "issued_to" | "pledged_to"));
+    }
     let key = (new.keys().chain(issued.keys()))
         .find(|key| !ignored_fields.contains(&key.as_str()) && issued.get(*key) != new.get(*key))?;
     let [issued, new] = [&issued, &new].map(|fields| fields.get(key).map_or("", String::as_str));

@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -195,9 +195,12 @@ impl StoredKey {
     /// Whoever can write the file chooses the code that it runs.
     fn check_exclusive_writer(&self) -> Result<(), FileError> {
         let metadata = self.path.metadata();
-        if metadata.is_ok_and(|metadata| metadata.permissions().mode() & FOREIGN_WRITE_MODE != 0) {
+        let user_id = rustix::process::geteuid().as_raw();
+        if metadata
+            .is_ok_and(|metadata| has_foreign_writer(metadata.mode(), metadata.uid(), user_id))
+        {
             return Err(self.build_error(
-                "other users can write this file, which names code to run; check it and run `chmod go-w`",
+                "other users can write this file, which names code to run; check it, make yourself its owner and run `chmod go-w`",
             ));
         }
         Ok(())
@@ -304,11 +307,23 @@ impl KeyFile {
     }
 }
 
+/// Returns whether a user other than `user_id` and root can write a file with `mode` and `owner_id`.
+fn has_foreign_writer(mode: u32, owner_id: u32, user_id: u32) -> bool {
+    mode & FOREIGN_WRITE_MODE != 0 || ![user_id, 0].contains(&owner_id)
+}
+
 #[cfg(test)]
 mod tests {
     use std::{fs, os::unix::fs::PermissionsExt};
 
     use super::*;
+
+    #[test]
+    fn count_another_owner_as_a_writer() {
+        let files = [(0o644, 1_000), (0o644, 0), (0o664, 1_000), (0o444, 1_001)];
+        let actual = files.map(|(mode, owner_id)| has_foreign_writer(mode, owner_id, 1_000));
+        assert_eq!(actual, [false, false, true, true]);
+    }
 
     #[test]
     fn keep_key_private_and_never_replace_real_key() {

@@ -6,6 +6,7 @@
 
 pub mod account_changes;
 pub mod account_keys;
+mod authorities;
 mod batches;
 pub mod block_proofs;
 pub mod bundle;

@@ -102,8 +102,8 @@ pub async fn fetch_changes(
     })
 }
 
-/// Gives the changes of `title` the cursors on which operators agree, and returns whether all have
-/// one. The title is valid without them, and may come from one operator.
+/// Gives the changes of `title` the cursors and the further signers on which operators agree, and
+/// returns whether all have a cursor. The title is valid without them, and may come from one operator.
 pub async fn add_feed_cursors(client: &Client, title: &mut Title) -> bool {
     let period = title.proof.current.checkpoint.period;
     let cursors = fetch_feed_cursors(client, &mut title.changes, period);
@@ -134,11 +134,13 @@ async fn fetch_feed_cursors(
                 let is_equal = |proved: &&mut Change| {
                     Change {
                         cursor: proved.cursor,
+                        key: proved.key.and(listed.key),
+                        cosigners: Vec::new(),
                         ..listed.clone()
                     } == **proved
                 };
                 if let Some(proved) = remaining.next_if(is_equal) {
-                    proved.cursor = listed.cursor;
+                    *proved = listed;
                 }
             }
             (cursor, has_more) = (page.next_cursor, page.has_more);

@@ -6,10 +6,13 @@ use serde::Serialize;
 use tokio::time::Instant;
 use vidalia_book::{ParsedFile, Transfer};
 use vidalia_client::{ProofTarget, SignedRequest, SubmitError};
-use vidalia_types::{Operation, Outcome, Period, RequestId, VersionedReceipt};
+use vidalia_types::{
+    Mass, Operation, Outcome, Period, Permission, Receipt, RequestId, VersionedReceipt,
+};
 
 use crate::{
     Context, ProblemReport, WorkflowError,
+    authorities::find_delegate_problem,
     batches::{BatchSubmitter, MAX_SIGNING_DURATION},
     error::Result,
     get_variant_name,
@@ -46,8 +49,8 @@ pub struct TransferReport {
 /// A file of transfers that has been compared with the registry.
 pub struct TransferRun<'a> {
     planner: Planner<'a>,
-    /// The rows to submit, each with the version of its receipt.
-    transfers: Vec<(ResolvedRow<'a>, u32)>,
+    /// The rows to submit, each with its receipt.
+    transfers: Vec<(ResolvedRow<'a>, Receipt)>,
     batches: BatchSubmitter,
     report: TransferReport,
 }
@@ -65,10 +68,24 @@ pub async fn plan_transfers<'a>(
             file: Vec::new(),
         },
     };
-    let signer = context.prove_signer(ProofTarget::get_current()).await?;
+    let (signer, delegate) = context.prove_signer(ProofTarget::get_current()).await?;
     let rows = planner.resolve_rows(&file.rows, &signer).await?;
     let target = ProofTarget::NotBefore(signer.checkpoint.period);
     let transfers = planner.plan_rows(&rows, target).await?;
+    if let Some(delegate) = delegate {
+        let get_mass =
+            |(_, receipt): &(_, Receipt)| Mass::from_quantity(receipt.quantity, receipt.unit);
+        let (now_ms, masses) = (
+            signer.state.timestamp_ms,
+            Vec::from_iter(transfers.iter().map(get_mass)),
+        );
+        (planner.problems.file).extend(find_delegate_problem(
+            &delegate,
+            now_ms,
+            Permission::Transfer,
+            &masses,
+        ));
+    }
     let report = TransferReport {
         row_count: file.row_count,
         new_count: transfers.len(),
@@ -127,9 +144,12 @@ impl TransferRun<'_> {
     }
 
     /// Signs one request for each transfer of a nonempty prefix of `transfers`.
-    async fn sign_chunk(&self, transfers: &[(ResolvedRow<'_>, u32)]) -> Result<Vec<SignedRequest>> {
+    async fn sign_chunk(
+        &self,
+        transfers: &[(ResolvedRow<'_>, Receipt)],
+    ) -> Result<Vec<SignedRequest>> {
         let (started_at, mut requests) = (Instant::now(), Vec::new());
-        for &(ResolvedRow { row, id }, version) in transfers {
+        for &(ResolvedRow { row, id }, Receipt { version, .. }) in transfers {
             let (receipt, to) = (VersionedReceipt { id, version }, row.value.to);
             let operations = vec![Operation::Transfer { receipt, to }];
             let request = self.planner.context.sign_operations(operations).await;
@@ -148,7 +168,7 @@ impl TransferRun<'_> {
     /// Submits `requests`, which belong to the first of `transfers`.
     async fn submit_chunk(
         &mut self,
-        transfers: &[(ResolvedRow<'_>, u32)],
+        transfers: &[(ResolvedRow<'_>, Receipt)],
         requests: &[SignedRequest],
     ) -> Result<()> {
         let Self {

@@ -6,13 +6,15 @@ use futures_util::future::join_all;
 use vidalia_book::{Row, RowError, Transfer};
 use vidalia_client::{DownloadWindow, ProofTarget, ProvedRecord, ReadError};
 use vidalia_types::{
-    AccountId, AccountProof, Receipt, ReceiptId, ReceiptStatus,
+    AccountId, AccountProof, Consent, LEDGER_ACCOUNT, Outcome, Receipt, ReceiptId, ReceiptStatus,
+    SignerRole,
     api::ErrorCode,
     queries::{Change, ChangeKind, TitleQuery},
 };
 
 use crate::{
     Context,
+    authorities::ConsentList,
     error::Result,
     get_variant_name,
     issued_numbers::IssuedNumbers,
@@ -38,16 +40,16 @@ pub struct Planner<'a> {
 
 /// Returns why `signer` cannot transfer `receipt`.
 fn find_transfer_error(receipt: &Receipt, signer: AccountId) -> Option<String> {
-    match receipt.pledgee {
-        _ if receipt.status != ReceiptStatus::Active => {
-            Some(format!("it is {}", get_variant_name(&receipt.status)))
-        }
-        _ if receipt.holder != signer => Some(format!(
-            "account {} holds it, not account {signer}",
-            receipt.holder
-        )),
-        pledgee => pledgee.map(|pledgee| format!("it is pledged to account {pledgee}")),
+    if receipt.status != ReceiptStatus::Active {
+        return Some(format!("it is {}", get_variant_name(&receipt.status)));
     }
+    let outcome = SignerRole::Holder.check_signer(receipt, signer).err()?;
+    Some(match (outcome, receipt.holder, receipt.pledgee) {
+        (_, LEDGER_ACCOUNT, _) => "the registrar has put it on hold".to_owned(),
+        (Outcome::Pledged, _, Some(LEDGER_ACCOUNT)) => "it is locked for a deal".to_owned(),
+        (Outcome::Pledged, _, Some(pledgee)) => format!("it is pledged to account {pledgee}"),
+        (_, holder, _) => format!("account {holder} holds it, not account {signer}"),
+    })
 }
 
 impl Planner<'_> {
@@ -107,13 +109,12 @@ impl Planner<'_> {
         Ok(resolved)
     }
 
-    /// Returns the `rows` that are possible and not yet done at `target`, each with the version of
-    /// its receipt.
+    /// Returns the `rows` that are possible and not yet done at `target`, each with its receipt.
     pub async fn plan_rows<'a>(
         &mut self,
         rows: &[ResolvedRow<'a>],
         target: ProofTarget,
-    ) -> Result<Vec<(ResolvedRow<'a>, u32)>> {
+    ) -> Result<Vec<(ResolvedRow<'a>, Receipt)>> {
         let (mut possible, mut impossible) = (Vec::new(), Vec::new());
         let window = DownloadWindow::default();
         for (index, chunk) in rows.chunks(CHUNK_ROWS).enumerate() {
@@ -138,7 +139,7 @@ impl Planner<'_> {
                     {
                         self.existing_count += 1
                     }
-                    None => possible.push((resolved, receipt.version)),
+                    None => possible.push((resolved, *receipt)),
                     // A sale and a resale or retirement take two versions.
                     Some(error)
                         if receipt.holder == self.context.account || receipt.version < 2 =>
@@ -165,6 +166,18 @@ impl Planner<'_> {
                 }
             }
         }
+        let Context {
+            client, account, ..
+        } = self.context;
+        let recipients = possible.iter().map(|(resolved, _)| resolved.row.value.to);
+        let consents =
+            ConsentList::fetch_consents(client, account, recipients.collect(), target).await?;
+        possible.retain(|(ResolvedRow { row, .. }, _)| {
+            let refusal = consents.find_refusal(row.value.to, Consent::TRANSFERS);
+            let error = refusal.map(|message| RowError::new(row.line, "to", row.value.to, message));
+            self.problems.rows.extend(error);
+            refusal.is_none()
+        });
         Ok(possible)
     }
 

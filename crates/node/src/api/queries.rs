@@ -21,9 +21,9 @@ use vidalia_types::{
     api::{ErrorCode, MAX_PROOF_RECEIPTS, ProofQuery, ReceiptsRequest, WaitQuery},
     hash_parts,
     queries::{
-        AnswerDigest, ChangeFilter, ChangePage, CursorPeriodQuery, DatedPage, DigestQuery,
-        HeightRange, MAX_PAGE_RECEIPTS, PageQuery, ReceiptPage, SerialRange, get_cursor_height,
-        get_first_cursor,
+        AnswerDigest, ChangeFilter, ChangePage, CursorPeriodQuery, DatedPage, DealInterval,
+        DealValidity, DigestQuery, HeightRange, MAX_PAGE_RECEIPTS, PageQuery, ReceiptPage,
+        SerialRange, get_cursor_height, get_first_cursor,
     },
     signed_history::{CommitteeQuery, HISTORY_NAMESPACE, SignedHistory, build_history_message},
 };
@@ -48,6 +48,7 @@ pub fn build_query_routes() -> Router<Api> {
         .route("/v1/sites/{id}/receipts", get(list_site_receipts))
         .route("/v1/sites/{id}/serials", get(list_issued_receipts))
         .route("/v1/sites/suspended", get(list_suspended_sites))
+        .route("/v1/deals/validity", get(get_deal_validity))
         .route("/v1/sites/{id}/quota", get(get_site_quota))
         .route("/v1/receipts/{id}/history", get(get_receipt_history))
         .route("/v1/requests/{id}/history", get(get_request_history))
@@ -144,6 +145,21 @@ async fn list_suspended_sites(
         let sites =
             (api.core.frontend).read_proof(Some(period), LedgerReader::list_suspended_sites)?;
         Ok(build_unproved_response(sites))
+    })
+    .await
+}
+
+async fn get_deal_validity(
+    State(api): State<Api>,
+    Query(interval): Query<DealInterval>,
+    Query(selector): Query<ProofQuery>,
+) -> ApiResult<Response> {
+    let period = select_period(&api, selector).await?;
+    api.run_read(1, move |api| {
+        let is_void = (api.core.frontend).read_proof(Some(period), |ledger, checkpoint| {
+            ledger.is_deal_void(checkpoint, interval.valid_from_ms..interval.deadline_ms)
+        })?;
+        Ok(build_unproved_response(DealValidity { is_void }))
     })
     .await
 }

@@ -21,7 +21,7 @@ use std::{
 };
 
 use parking_lot::RwLock;
-use vidalia_book::{compute_number_fingerprint, parse_terms};
+use vidalia_book::{compute_number_fingerprint, compute_similarity_hash, parse_terms};
 use vidalia_ledger::{LedgerError, LedgerReader, LedgerResult};
 use vidalia_replica::Frontend;
 use vidalia_storage::{FileSystem, StorageError};
@@ -33,7 +33,7 @@ use vidalia_types::{
 use self::segment::{Entry, Run, RunPosition, Segment};
 use crate::jobs::lower_thread_priority;
 
-/// Terms in a file. A restart reads at most this many again, and memory holds 12 bytes for each.
+/// Terms in a file. A restart reads at most this many again, and memory holds 16 bytes for each.
 const SEGMENT_TERMS: u64 = 1 << 20;
 /// Terms in one step of maintenance, and most that a lookup reads itself.
 const STEP_TERMS: u64 = 1 << 14;
@@ -124,10 +124,10 @@ fn read_entries(
     while !range.is_empty() {
         for (terms, _) in source.read_terms(range.start)?.into_iter().zip(&mut range) {
             let fields = parse_terms(&terms.text.0).unwrap_or_default();
+            let number = fields.get("receipt_number").map_or("", String::as_str);
             let entry = Entry {
-                fingerprint: compute_number_fingerprint(
-                    fields.get("receipt_number").map_or("", String::as_str),
-                ),
+                fingerprint: compute_number_fingerprint(number),
+                similarity_hash: compute_similarity_hash(number),
                 terms_index: terms.index,
             };
             entries.push((terms.site, terms.serial, entry));
@@ -151,7 +151,10 @@ impl Lookup {
                 (matches.next_serial).max(run.first_serial + entries.len() as u64);
         }
         let serials = (entries.iter().zip(run.first_serial..))
-            .filter(|(entry, _)| entry.fingerprint == query.fingerprint)
+            .filter(|(entry, _)| {
+                entry.fingerprint == query.fingerprint
+                    || Some(entry.similarity_hash) == query.similarity_hash
+            })
             .map(|(_, serial)| serial)
             .filter(|serial| *serial >= query.first_serial);
         matches.serials.extend(serials.take(MAX_NUMBER_MATCHES));

@@ -11,7 +11,7 @@ use vidalia_types::{Hash, SiteId, decode, encode};
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"VDLNUMBR",
-    version: 1,
+    version: 2,
 };
 const FILE_PREFIX: &str = "number-index-";
 /// The header and the offset of the directory.
@@ -21,6 +21,7 @@ const PREAMBLE_BYTES: usize = HEADER_BYTES + size_of::<u64>();
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(super) struct Entry {
     pub fingerprint: u64,
+    pub similarity_hash: u32,
     pub terms_index: u32,
 }
 

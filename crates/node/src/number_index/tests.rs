@@ -69,6 +69,7 @@ fn build_query(number: &str, terms_count: u64, first_serial: u64) -> NumberQuery
     let fingerprint = compute_number_fingerprint(number);
     NumberQuery {
         fingerprint,
+        similarity_hash: None,
         terms_count,
         first_serial,
     }

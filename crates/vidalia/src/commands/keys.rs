@@ -8,7 +8,7 @@ use vidalia_cli::{
     output::{Output, print_diagnostic},
     secrets::{read_new_key_secret, read_secret},
 };
-use vidalia_types::{AccountId, PublicKey};
+use vidalia_types::{AccountId, Outcome, PublicKey};
 use vidalia_workflows::{
     WorkflowError,
     account_keys::{
@@ -20,6 +20,7 @@ use vidalia_workflows::{
 };
 
 use super::{
+    files::describe_list,
     registry::{RegistryArguments, Session, SignerArguments},
     request_proof_file::RequestProofFile,
     writes::report_acknowledgment,
@@ -277,10 +278,20 @@ async fn replace_keys(session: Session, keys: NewKeys, output: Output) -> Comman
         (None, false) => RecoveryKeyChange::Keep,
     };
     let (client, account) = (&session.client, session.account);
-    let operation =
+    let plan =
         plan_key_replacement(client, account, &keys.new_key, change, &read_new_key_secret).await?;
-    Ok(report_acknowledgment(
-        &session.submit_operations(vec![operation]).await?,
-        output,
-    ))
+    // The replaced key can no longer sign.
+    if plan.is_applied && !plan.current_keys.contains(&session.key.get_public_key()) {
+        let text = format!("committed by an earlier request: account {account} has these keys");
+        output.print_result(&json!({"outcome": Outcome::Committed}), text);
+        return Ok(ExitStatus::Success);
+    }
+    let acknowledgment = session.submit_operations(vec![plan.operation]).await?;
+    if acknowledgment.result.outcome == Outcome::Committed && !plan.delegate_keys.is_empty() {
+        print_diagnostic(format_args!(
+            "warning: the change of keys has deleted all delegates; restore those that you need with `vidalia delegate add`{}",
+            describe_list("deleted:", &plan.delegate_keys)
+        ));
+    }
+    Ok(report_acknowledgment(&acknowledgment, output))
 }

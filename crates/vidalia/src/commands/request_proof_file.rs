@@ -36,7 +36,7 @@ const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 pub struct RequestProofFile {
     /// Add a proof of the content and the outcome of each request to this file
     #[arg(long = "output", value_name = "FILE", global = true, value_parser = parse_writable_path)]
-    proof_path: Option<PathBuf>,
+    pub proof_path: Option<PathBuf>,
     #[arg(skip)]
     unsaved_proofs: Arc<Mutex<Vec<RequestProof>>>,
     #[arg(skip)]

@@ -1,8 +1,10 @@
 //! `transfer`, `pledge`, `release`, `enforce` and `cancel`.
 
-use std::path::{Path, PathBuf, absolute};
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf, absolute},
+};
 
-use anyhow::ensure;
 use serde_json::json;
 use vidalia_cli::{
     failure::{CommandResult, ExitStatus, UsageError},
@@ -107,12 +109,19 @@ async fn assign_receipt<T: Into<Vec<Operation>>>(
     build_operation: impl Fn(VersionedReceipt, AccountId) -> T,
 ) -> CommandResult {
     let (checkpoint, block, to) = (arguments.proof, arguments.block_proof, arguments.to);
-    if let Some((checkpoint, block)) = checkpoint.as_ref().zip(block.as_ref()) {
-        let message = "--proof and --block-proof name the same file".to_owned();
-        ensure!(
-            absolute(checkpoint)? != absolute(block)?,
-            UsageError(message)
-        );
+    let request = &arguments.write.signer.proof_file.proof_path;
+    let options = [
+        ("--proof", &checkpoint),
+        ("--block-proof", &block),
+        ("--output", request),
+    ];
+    let mut path_options = BTreeMap::new();
+    for (option, path) in options {
+        if let Some(path) = path
+            && let Some(other) = path_options.insert(absolute(path)?, option)
+        {
+            return Err(UsageError(format!("{other} and {option} name the same file")).into());
+        }
     }
     let paths = ProofPaths { checkpoint, block };
     write_receipt(arguments.write, paths, output, |receipt| {

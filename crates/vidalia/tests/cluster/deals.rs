@@ -1,9 +1,19 @@
 //! Deals on the command line. Receipt `i` starts with account `i`.
 
+use axum::{body::Bytes, http::Method, routing::post};
 use serde_json::{Value, json};
+use vidalia_client::ProofTarget;
 use vidalia_system::files::{read_json, write_json};
+use vidalia_types::OperatorId;
+use vidalia_workflows::deals::{
+    DealOptions, DealStatus, PartyAction, PartyStep, draft_deal, review_deal,
+};
 
-use crate::harness::{TestCluster, Workspace};
+use crate::{
+    faulty_operator::{SUBMISSION_PATH, build_relay, send_binary, start_server},
+    harness::{TestCluster, Workspace},
+    member_proxy::Barrier,
+};
 
 impl Workspace {
     /// Runs a command that needs the registry, but no key.
@@ -13,6 +23,14 @@ impl Workspace {
             &format!("{arguments} --registry net/registry.json"),
             expected_status,
         )
+    }
+
+    /// Like `check_read` with exit status 0, and returns the text for people.
+    #[track_caller]
+    pub fn read_text(&self, arguments: &str) -> String {
+        let output = self.run_command(&format!("{arguments} --registry net/registry.json"));
+        assert!(output.status.success(), "vidalia {arguments}: {output:?}");
+        String::from_utf8(output.stdout).unwrap()
     }
 
     /// Drafts the deal `name`, and has each of `signers` sign it.
@@ -189,6 +207,8 @@ async fn end_deals_by_withdrawal_expiry_and_another_trade() {
         ("--valid-for 8d 2:transfer:2:1", 2),
         ("--lock 3 2:transfer:2:1", 2),
         ("--lock 2 2:split:2:1t", 2),
+        ("--reference INVOICE-17 2:transfer:2:1", 2),
+        ("2:split:2:1t 3:transfer:part1:2", 2),
         ("transfer", 2),
     ] {
         workspace.check_read(
@@ -262,4 +282,129 @@ async fn refinance_substitute_release_a_part_and_sell_pledged_grain() {
     assert_eq!(enforcement["outcome"], "pledged");
     workspace.check_write(5, "deal submit sale", 0);
     assert_eq!(workspace.fetch_parties(pledged), json!([5, null]));
+}
+
+#[tokio::test]
+async fn swap_parts_and_report_their_ids_to_each_submitter() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    let draft = "1:split:1:10t 2:split:2:8t 1:transfer:part1:2 2:transfer:part1:1";
+    let review = workspace.prepare_deal("swap", draft, &[1, 2]);
+    for account in [1, 2] {
+        assert_eq!(
+            list_effects(&review, account, "gives"),
+            json!([["title", account, 1]])
+        );
+    }
+    let first = workspace.check_write(1, "deal submit swap", 0);
+    assert_eq!(first["receipts"], json!([200, 201, 202, 203]));
+    let second = workspace.check_write(2, "deal submit swap", 0);
+    assert_eq!(
+        [&second["receipts"], &second["height"]],
+        [&first["receipts"], &first["height"]]
+    );
+    let review = workspace.check_read("deal show swap", 0);
+    assert_eq!(review["created"]["receipts"], first["receipts"]);
+    let path = format!(
+        "/v1/requests/{}/history",
+        first["request_id"].as_str().unwrap()
+    );
+    let history = cluster.get_path(OperatorId(0), &path).await.json;
+    assert_eq!(history["result"]["first_receipt"], 200, "{history}");
+}
+
+#[tokio::test]
+async fn describe_a_confirmed_sale_whose_buyer_pledges() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    let issue = "issue --receipt-number A1 --holder 1 --commodity corn --grade 2 --quantity 1000bu";
+    workspace.check_write(0, issue, 0);
+    let draft = "--lock 1 --lock 2 --confirmer 3 1:transfer:200:2 2:pledge:200:3";
+    workspace.prepare_deal("sale", draft, &[1, 2, 3]);
+    let text = workspace.read_text("deal show sale");
+    assert!(
+        text.contains("anyone can submit it") && text.contains("1000 bu = 56000 lb"),
+        "{text}"
+    );
+    assert!(!text.contains("PLEDGED"), "{text}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn accept_lock_that_an_earlier_run_commits_first() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    workspace.prepare_deal("sale", "--lock 1 --confirmer 3 1:transfer:1:2", &[]);
+    workspace.check_command("devnet-key --directory net --account 1 --output key", 0);
+    let (barrier, mut registry) = (Barrier::new(false), cluster.registry.clone());
+    for operator in &mut registry.operators {
+        let (barrier, url) = (
+            barrier.clone(),
+            format!("{}{SUBMISSION_PATH}", operator.api_url),
+        );
+        let delay_submission = async move |body: Bytes| {
+            barrier.wait_until_open().await;
+            send_binary(Method::POST, url, body.into()).await
+        };
+        let relay = build_relay(operator.api_url.clone());
+        operator.api_url = start_server(relay.route(SUBMISSION_PATH, post(delay_submission))).await;
+    }
+    write_json(&workspace.get_path("delayed.json"), &registry).unwrap();
+    let mut command = workspace
+        .build_command("deal sign sale --key key --registry delayed.json --timeout-seconds 55");
+    let delayed_run = tokio::task::spawn_blocking(move || command.output().unwrap());
+    let first_run = async { _ = workspace.check_read("deal sign sale --key key", 0) };
+    barrier.hold_calls_during(first_run).await;
+    let output = delayed_run.await.unwrap();
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(
+        output.status.success() && text.contains("locked by an earlier request"),
+        "{output:?}"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the holder's feed lacks the unlock")]
+async fn list_the_unlock_in_the_feed_of_the_holder() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    workspace.prepare_deal("sale", "--lock 1 --confirmer 3 1:transfer:1:2", &[1]);
+    workspace.check_write(3, "deal withdraw sale", 0);
+    let list_causes = |options: &str| {
+        let changes =
+            workspace.check_read(&format!("changes --account 1 {options}"), 0)["changes"].take();
+        Value::from_iter((changes.as_array().unwrap().iter()).map(|change| change["cause"].clone()))
+    };
+    let expected = json!(["lock", "unlock"]);
+    assert_eq!(list_causes("--released-by 4294967294"), expected);
+    assert_eq!(
+        list_causes(""),
+        expected,
+        "known issue: the holder's feed lacks the unlock"
+    );
+}
+
+#[tokio::test]
+async fn draft_a_locked_sale_only_at_the_checked_version() {
+    let cluster = TestCluster::start().await;
+    (cluster.workspace).check_write(2, "transfer --receipt 2 --to 1", 0);
+    let client = cluster.create_client();
+    for (version, expected) in [
+        (1, DealStatus::Open),
+        (3, DealStatus::Open),
+        (0, DealStatus::Blocked),
+    ] {
+        let mut step: PartyStep = "1: transfer 2 3".parse().unwrap();
+        if let PartyAction::Receipt(step) = &mut step.action {
+            step.version = Some(version);
+        }
+        let options = DealOptions {
+            locking_accounts: vec![step.account],
+            ..DealOptions::default()
+        };
+        let file = draft_deal(&client, &[step], &options).await.unwrap();
+        let review = review_deal(&client, &file, ProofTarget::Current)
+            .await
+            .unwrap();
+        assert_eq!(review.status, expected, "version {version}");
+    }
 }

@@ -138,8 +138,12 @@ async fn issue_and_open_accounts_with_two_approvals() {
         (&"wrong_serial".into(), &"blocked".into())
     );
     workspace.check_read(&format!("{issue} --draft again"), 1);
-    assert!(workspace.check_read("deal submit opening --key first", 0)["account"].is_u64());
-    assert!(workspace.check_read("deal submit opening --key first", 0)["account"].is_null());
+    for _ in 0..2 {
+        let text = workspace.read_text("deal submit opening --key first");
+        assert!(text.contains("new account ACC-50-"), "{text}");
+    }
+    let repetition = workspace.check_read("deal submit opening --key first", 0);
+    assert_eq!(repetition["account"], crate::harness::ACCOUNT_COUNT);
 }
 
 #[tokio::test]
@@ -178,4 +182,89 @@ async fn take_back_a_warehouse_by_its_recovery_key_and_by_a_quorum() {
         json!([changes[1]["kind"], changes[1]["cause"]]),
         json!(["rotate_key", "site_keys"])
     );
+}
+
+#[tokio::test]
+async fn keep_omitted_limits_of_a_delegate() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    workspace.check_command("keygen --output clerk", 0);
+    let add_delegate = |options: &str| {
+        workspace.check_write(
+            0,
+            &format!("delegate add --delegate-key clerk {options}"),
+            0,
+        );
+        workspace.check_read("delegate list --account 0", 0)["delegates"][0]["delegate"].take()
+    };
+    let mut expected =
+        add_delegate("--operations issue --daily-limit 30t --valid-for 90d --approvals 2");
+    expected["operations"] = json!(["issue", "open_account"]);
+    assert_eq!(add_delegate("--operations issue,open-account"), expected);
+    let actual =
+        add_delegate("--operations issue --daily-limit none --valid-for none --approvals 1");
+    assert_eq!(
+        json!([
+            actual["max_daily_grams"],
+            actual["expires_at_ms"],
+            actual["approvals"]
+        ]),
+        json!([null, null, 1])
+    );
+}
+
+#[tokio::test]
+async fn name_both_approvers_of_a_sale_and_of_its_part() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    let mut keys = ["first", "second"].map(|name| {
+        let key = workspace.check_command(&format!("keygen --output {name}"), 0);
+        let add =
+            format!("delegate add --delegate-key {name} --operations split,transfer --approvals 2");
+        workspace.check_write(1, &add, 0);
+        key["public_key"].as_str().unwrap().to_owned()
+    });
+    keys.sort();
+    workspace.check_read(
+        "deal draft --output deal 1:split:1:1t 1:transfer:part1:2",
+        0,
+    );
+    let text = workspace.read_text("deal sign deal --key first");
+    assert!(text.contains("[1 of 2 approvals]"), "{text}");
+    workspace.check_read("deal sign deal --key second", 0);
+    let part = &workspace.check_read("deal submit deal", 0)["receipts"][0];
+    for (command, change_count) in [
+        (format!("title --receipt {part}"), 2),
+        ("changes --account 2".to_owned(), 1),
+    ] {
+        let changes = workspace.check_read(&command, 0)["changes"].take();
+        let signers = (changes.as_array().unwrap().iter())
+            .map(|change| json!([change["key"], change["cosigners"]]));
+        assert_eq!(
+            Vec::from_iter(signers),
+            vec![json!([keys[0], [keys[1]]]); change_count]
+        );
+    }
+}
+
+#[tokio::test]
+async fn report_deleted_delegates_and_repeat_a_rotation() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    let [clerk, _] = ["clerk", "next"]
+        .map(|name| workspace.check_command(&format!("keygen --output {name}"), 0));
+    workspace.check_write(
+        1,
+        "delegate add --delegate-key clerk --operations transfer",
+        0,
+    );
+    let rotation = "rotate-key --key key --new-key next";
+    let output = workspace.run_command(&format!("{rotation} --registry net/registry.json"));
+    let warning = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        warning.contains(clerk["public_key"].as_str().unwrap()),
+        "{output:?}"
+    );
+    assert_eq!(workspace.check_read(rotation, 0)["outcome"], "committed");
+    workspace.check_read("rotate-key --key key --new-key clerk", 1);
 }

@@ -394,6 +394,7 @@ async fn match_openapi_schema_in_response_of_every_get_route() {
             .replace("{height}", &written["height"].to_string())
             .replace("/numbers", "/numbers?fingerprint=1&terms_count=200")
             .replace("/locks", &format!("/locks?height={}", written["height"]))
+            .replace("/validity", "/validity?valid_from_ms=1&deadline_ms=2")
             .replace("/serials", "/serials?first_serial=0&count=2");
         let reply = crate::harness::wait_for_success(&cluster.get_url(OPERATOR, &path)).await;
         assert_matches_schema(&specification, schema, &path, &reply.json);

@@ -180,3 +180,26 @@ async fn issue_each_row_once_across_killed_and_concurrent_runs() {
         fs::write(workspace.get_path("key.issued"), cache).unwrap();
     }
 }
+
+#[tokio::test]
+async fn refuse_other_spellings_of_an_issued_number() {
+    let cluster = TestCluster::start().await;
+    let issue_number = |number: &str, expected_status| {
+        let options = "--holder 1 --commodity corn --grade 2 --quantity 20t";
+        let command = format!("issue --receipt-number {number} {options}");
+        cluster.workspace.check_write(0, &command, expected_status)
+    };
+    issue_number("1001", 0);
+    issue_number("A-0017", 0);
+    for number in ["#1001", "No.1001", "A0017"] {
+        let error = issue_number(number, 1)["error"].to_string();
+        assert!(error.contains("in another spelling"), "{error}");
+    }
+    let book = format!("{HEADER}1001.,1,corn,2,20,t,2024-10-14,");
+    assert_eq!(
+        import_text(&cluster.workspace, &book, "", 1)["errors"][0]["line"],
+        2
+    );
+    issue_number("\u{200b}", 2);
+    assert_eq!(issue_number("'A17", 0)["issued_count"], 1);
+}

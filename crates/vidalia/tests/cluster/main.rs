@@ -38,6 +38,7 @@ mod mock_committee;
 mod output_files;
 mod packed_batches;
 mod parameters;
+mod predictions;
 mod process;
 mod proofs;
 mod read_latency;

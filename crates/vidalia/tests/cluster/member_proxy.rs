@@ -41,7 +41,7 @@ impl Barrier {
         self.is_open.send_replace(true);
     }
 
-    async fn wait_until_open(&self) {
+    pub async fn wait_until_open(&self) {
         self.has_call.send_replace(true);
         (self.is_open.subscribe().wait_for(|value| *value).await).unwrap();
     }

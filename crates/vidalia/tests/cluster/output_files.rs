@@ -93,3 +93,13 @@ async fn write_key_and_export_through_symbolic_link() {
     assert_eq!(key["account"], 7);
     assert!(workspace.get_path("vault/export.csv").is_file());
 }
+
+#[tokio::test]
+async fn refuse_one_file_for_two_kinds_of_proof_before_sending() {
+    let cluster = TestCluster::start().await;
+    for option in ["--proof", "--block-proof"] {
+        let transfer = format!("transfer --receipt 1 --to 2 --output proof {option} ./proof");
+        cluster.workspace.check_write(1, &transfer, 2);
+    }
+    cluster.workspace.check_receipt(1, "--holder 1");
+}

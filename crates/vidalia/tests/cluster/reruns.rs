@@ -26,7 +26,7 @@ use crate::{
 };
 
 const ISSUE: &str = "issue --receipt-number W-1 --holder 0 --commodity corn --grade 2";
-const CACHE_VERSION: u32 = 4;
+const CACHE_VERSION: u32 = 5;
 
 #[tokio::test]
 async fn refuse_transfer_of_retired_receipt_to_its_last_holder() {

@@ -40,7 +40,7 @@ async fn import_transfer_and_export_in_a_spawned_task() {
             observer: &(),
         };
         let book = parse_book(BOOK, &format, &[]).unwrap();
-        let import = plan_import(context, &book, &format, &[], ProofTarget::Current).await?;
+        let import = plan_import(context, &book, &format, ProofTarget::Current).await?;
         assert_eq!(import.issue_rows().await?.issued_count, 1);
         let sites = fetch_site_proofs(&client, None).await?;
         assert_eq!(sites[0].leaf.next_serial, RECEIPT_COUNT + 1);
@@ -105,7 +105,7 @@ async fn replace_key_and_verify_its_request_proof_in_a_spawned_task() {
             "{error:?}"
         );
 
-        let operation = plan_key_replacement(
+        let plan = plan_key_replacement(
             &client,
             account,
             &key_path,
@@ -114,7 +114,7 @@ async fn replace_key_and_verify_its_request_proof_in_a_spawned_task() {
         )
         .await?;
         let request =
-            (client.sign_operations(&key, Signer::Account(account), vec![operation])).await?;
+            (client.sign_operations(&key, Signer::Account(account), vec![plan.operation])).await?;
         let id = client.submit_request(&request).await?.result.request_id;
         let report = bind_new_key().await?;
         assert_eq!(

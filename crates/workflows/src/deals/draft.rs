@@ -95,18 +95,41 @@ impl Default for DealOptions {
     }
 }
 
+fn is_pledge(operation: &Operation) -> bool {
+    matches!(operation, Operation::Pledge { .. })
+        || matches!(
+            Extension::from_operation(operation),
+            Some(Extension::PledgePart { .. })
+        )
+}
+
 /// Returns one leg for each run of `steps` of one account. `records` have the current versions.
+///
+/// The ledger counts parts within a leg, so an operation on a part joins the leg of its account's
+/// latest split. No other leg can name that part, so the move changes no effect.
 fn build_legs(
     steps: &[PartyStep],
     options: &DealOptions,
     mut records: BTreeMap<ReceiptId, (Receipt, Terms)>,
 ) -> Result<Vec<Leg>> {
-    let (mut legs, mut named) = (Vec::new(), BTreeSet::new());
+    let (mut legs, mut named, mut split_indexes) = (Vec::new(), BTreeSet::new(), BTreeMap::new());
+    let mut held_ids = BTreeSet::new();
     for run in steps.chunk_by(|left, right| left.account == right.account) {
-        let (account, mut operations) = (run[0].account, Vec::new());
+        let (account, run_index) = (run[0].account, legs.len());
+        legs.push(Leg {
+            account,
+            operations: Vec::new(),
+        });
         for step in run {
-            operations.push(match &step.action {
-                PartyAction::Part(extension) => extension.to_operation(),
+            let (leg_index, operation) = match &step.action {
+                PartyAction::Part(extension) => {
+                    let leg_index = split_indexes.get(&account).ok_or_else(|| {
+                        InvalidInput(format!(
+                            "an operation of account {account} on a part must follow a split of that account"
+                        ))
+                    })?;
+                    (*leg_index, extension.to_operation())
+                }
                 PartyAction::Receipt(step) => {
                     let (record, terms) = records
                         .get_mut(&step.receipt)
@@ -116,34 +139,45 @@ fn build_legs(
                     let rule = step.action.get_kind().get_receipt_rule();
                     if is_locked && rule.is_some_and(|rule| rule.role.is_holder()) {
                         record.version = record.version.wrapping_add(LOCK_VERSION_COUNT);
+                        held_ids.insert(record.id);
                     }
-                    record.version = step.version.unwrap_or(record.version);
+                    // A caller need not count the versions that the lock uses.
+                    let includes_lock = |version: &u32| {
+                        !held_ids.contains(&record.id)
+                            || version.wrapping_add(LOCK_VERSION_COUNT) != record.version
+                    };
+                    record.version = step.version.filter(includes_lock).unwrap_or(record.version);
                     let operation = step.action.build_operation(record, terms)?;
                     record.version = record.version.wrapping_add(1);
-                    operation
+                    if matches!(operation, Operation::Split { .. }) {
+                        split_indexes.insert(account, run_index);
+                    }
+                    (run_index, operation)
                 }
-            });
+            };
+            legs[leg_index].operations.push(operation);
         }
-        let is_pledge = |operation: &Operation| {
-            matches!(operation, Operation::Pledge { .. })
-                || matches!(
-                    Extension::from_operation(operation),
-                    Some(Extension::PledgePart { .. })
-                )
-        };
-        if let Some(text) = options
-            .reference
-            .as_ref()
-            .filter(|_| operations.iter().any(is_pledge))
-        {
-            operations.insert(0, build_reference(text)?);
-        }
-        legs.push(Leg {
-            account,
-            operations,
-        });
+    }
+    legs.retain(|leg| !leg.operations.is_empty());
+    if let Some(text) = &options.reference {
+        add_reference(&mut legs, text)?;
     }
     Ok(legs)
+}
+
+/// Names the loan `text` in each of `legs` that pledges.
+fn add_reference(legs: &mut [Leg], text: &str) -> Result<()> {
+    let pledging_legs =
+        Vec::from_iter((legs.iter_mut()).filter(|leg| leg.operations.iter().any(is_pledge)));
+    if pledging_legs.is_empty() {
+        return Err(InvalidInput(format!(
+            "the reference {text:?} names the loan of a pledge, and the deal has no pledge"
+        )));
+    }
+    for leg in pledging_legs {
+        leg.operations.insert(0, build_reference(text)?);
+    }
+    Ok(())
 }
 
 /// Returns the unsigned deal of `steps` at the current versions of their receipts. A recipient that

@@ -7,7 +7,7 @@ use vidalia_book::parse_terms;
 use vidalia_types::{
     AccountId, CommodityId, Deal, DealLock, DealStep, Extension, Issuance, LOCK_VERSION_COUNT,
     Operation, Outcome, Receipt, ReceiptId, ReceiptStatus, SignerRole, SiteId, Unit,
-    VersionedReceipt,
+    VersionedReceipt, limits::MAX_SPLIT_PARTS,
 };
 use vidalia_verify::Holding;
 
@@ -47,6 +47,33 @@ pub struct Effect {
     pub pledgee: Option<AccountId>,
 }
 
+/// Returns the receipt that `issuance` creates, without its id and the index of its terms.
+pub(super) fn build_issued_receipt(issuance: &Issuance) -> Receipt {
+    Receipt {
+        id: ReceiptId(0),
+        holder: issuance.holder,
+        pledgee: issuance.pledgee,
+        quantity: issuance.quantity,
+        version: 0,
+        terms_index: 0,
+        site: issuance.site,
+        commodity: issuance.commodity,
+        unit: issuance.unit,
+        status: ReceiptStatus::Active,
+    }
+}
+
+fn check_parts(quantities: &[u64], whole_quantity: u64) -> Result<(), Outcome> {
+    let sum: u128 = quantities.iter().copied().map(u128::from).sum();
+    if !(2..=MAX_SPLIT_PARTS).contains(&quantities.len()) {
+        Err(Outcome::InvalidOperation)
+    } else if quantities.contains(&0) || sum != whole_quantity.into() {
+        Err(Outcome::InvalidQuantity)
+    } else {
+        Ok(())
+    }
+}
+
 /// A receipt during the deal.
 #[derive(Clone)]
 struct Tracked {
@@ -82,18 +109,7 @@ impl Tracked {
     }
 
     fn from_issuance(issuance: &Issuance, warehouse: AccountId) -> Self {
-        let record = Receipt {
-            id: ReceiptId(0),
-            holder: issuance.holder,
-            pledgee: issuance.pledgee,
-            quantity: issuance.quantity,
-            version: 0,
-            terms_index: 0,
-            site: issuance.site,
-            commodity: issuance.commodity,
-            unit: issuance.unit,
-            status: ReceiptStatus::Active,
-        };
+        let record = build_issued_receipt(issuance);
         let mut tracked = Self::new(record, &issuance.terms.0, warehouse);
         let origin = &mut tracked.origin;
         (origin.receipt, origin.from, origin.pledgee) = (None, warehouse, None);
@@ -178,9 +194,8 @@ impl Trial {
             let tracked = self.find_receipt(target.id)?;
             tracked.apply_operation(step.account, operation)?;
             let (whole, quantities) = (tracked.clone(), definition.part_quantities);
-            let sum: u128 = quantities.iter().copied().map(u128::from).sum();
-            if !quantities.is_empty() && sum != whole.record.quantity.into() {
-                return Err(Outcome::InvalidQuantity);
+            if matches!(operation, Operation::Split { .. }) {
+                check_parts(quantities, whole.record.quantity)?;
             }
             for &quantity in quantities {
                 let record = whole.record.build_part(ReceiptId(0), quantity);

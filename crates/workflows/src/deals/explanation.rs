@@ -140,14 +140,16 @@ impl Obstacle {
             (None, InvalidOperation) => {
                 "the account has no such role in the deal, or the registry's protocol version is below 4"
             }
-            (None, QuotaExceeded) => "the block was full; repeat the request",
+            (None, QuotaExceeded) => {
+                "the block was full, or the registry has no room for more locked or withdrawn deals of this account or site; repeat the request, or wait until some have ended"
+            }
             (Some(None), WrongKey) => {
                 "it lacks the signature of the account's current key, or of enough delegates that may sign it"
             }
             (Some(None), VersionConflict) => "the account has withdrawn from the deal",
             (Some(None), Pledged) => "the account has locked the deal until its deadline",
             (Some(None), QuotaExceeded) => {
-                "it exceeds a delegate's daily limit, or the account has 1,024 locked or withdrawn deals"
+                "it exceeds a delegate's daily limit, or the account has 1,024 locked or withdrawn deals (512 for a delegate)"
             }
             (_, VersionConflict) => "the receipt has another version than the deal names",
             (_, Pledged) => "the receipt is pledged, or locked for another deal",
@@ -159,6 +161,10 @@ impl Obstacle {
             }
             (_, WrongSerial) => "the site has issued another receipt since the draft",
             (_, UnknownReceipt) => "the receipt or part does not exist",
+            (_, SiteInactive) => "the site is suspended",
+            (_, NotWarehouse) => "the account is not the warehouse of the site",
+            (_, CapacityExceeded) => "the site would exceed its capacity",
+            (_, QuotaExceeded) => "the site would exceed a quota, or a part is too small",
             (_, InvalidKey) => "a new key is not valid",
             _ => "the operation is not allowed",
         };

@@ -1,7 +1,7 @@
 //! The state of a deal, and what each account gives and gets, from proofs of one period.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
@@ -10,14 +10,18 @@ use serde::Serialize;
 use vidalia_client::{Client, DealHistory, ProofTarget, RequestLookup};
 use vidalia_types::{
     AccountId, Appointment, Authority, Consent, Deal, DealId, DealLock, DealRecord, DealState,
-    Extension, Leg, Operation, Outcome, Period, PublicKey, StateSummary, SystemKey, SystemRecord,
+    Extension, Leg, Mass, Operation, Outcome, Period, PublicKey, Receipt, ReceiptId, StateSummary,
+    SystemKey, SystemRecord,
 };
+use vidalia_verify::Holding;
 
 use super::{
     acts::{ActReview, review_acts},
+    creations::{CreatedIds, find_created_ids},
     effects::{Effect, compute_effects},
     explanation::{Obstacle, describe_operation},
     file::DealFile,
+    site_rules::find_site_rejection,
 };
 use crate::error::Result;
 
@@ -45,7 +49,7 @@ pub enum DealStatus {
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum LegStanding {
-    /// The file lacks the signature of the account's key, and of enough delegates.
+    /// The file lacks the signature of the account's key, and of enough delegates within their limits.
     Unsigned,
     /// The account can still withdraw.
     Signed,
@@ -60,6 +64,13 @@ pub struct LegReview {
     /// Whether the draft says that the account locks.
     pub is_locking: bool,
     pub standing: LegStanding,
+    /// The signatures in the file that count for the leg. A lock counts as one.
+    pub signature_count: usize,
+    /// The least number that one of their keys needs, or 1 if there is none.
+    pub required_signature_count: usize,
+    /// What the leg takes of a delegate's daily limit.
+    #[serde(skip)]
+    pub(super) mass: Mass,
 }
 
 /// An account that has a leg, or gains or loses a right.
@@ -120,6 +131,9 @@ pub struct DealReview {
     pub unlocked_accounts: BTreeSet<AccountId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub obstacle: Option<Obstacle>,
+    /// What the deal has created, if it has committed and the kept history shows that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub created: Option<CreatedIds>,
     #[serde(skip)]
     pub(super) timestamp_ms: u64,
     #[serde(skip)]
@@ -198,29 +212,45 @@ fn find_refused_step(
         .or(refused.map(|(index, ..)| (index, Outcome::UnknownAccount)))
 }
 
-/// Returns the first issue of `deal` that its site would reject for its signer or its serial.
-async fn find_refused_issue(
+/// Returns the first step that ends a pledge which another deal has locked in `state`.
+async fn find_locked_pledge(
     client: &Client,
     deal: &Deal,
-    target: ProofTarget,
+    state: &StateSummary,
 ) -> Result<Option<(usize, Outcome)>> {
-    let mut sites = BTreeMap::new();
-    for step in deal.iterate_steps() {
-        let Some(Operation::Issue(issuance)) = step.operation else {
-            continue;
-        };
-        let site = match sites.entry(issuance.site) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => {
-                entry.insert(client.fetch_site_proof(issuance.site, target).await?.leaf)
-            }
-        };
-        if let Err(outcome) = site.check_issuer(step.account, issuance.serial) {
-            return Ok(Some((step.index, outcome)));
-        }
-        site.next_serial += 1;
-    }
-    Ok(None)
+    let steps = Vec::from_iter(deal.iterate_steps().filter_map(|step| {
+        let definition = step.operation?.get_definition();
+        let (target, rule) = definition.target.zip(definition.get_receipt_rule())?;
+        let is_account = u64::from(step.account.0) < state.accounts.size;
+        (is_account && !rule.role.is_holder()).then_some((step.index, step.account, target.id))
+    }));
+    let pledgees = BTreeSet::from_iter(steps.iter().map(|(_, account, _)| *account));
+    let reads = pledgees
+        .iter()
+        .map(|id| client.fetch_pledge_locks(*id, state));
+    let (lock_lists, deal_id) = (try_join_all(reads).await?, deal.compute_id());
+    let locked_step = steps.into_iter().find(|(_, _, id)| {
+        (lock_lists.iter().filter_map(|locks| locks.find_lock(*id)))
+            .any(|lock| lock.deal != deal_id)
+    });
+    Ok(locked_step.map(|(index, ..)| (index, Outcome::Pledged)))
+}
+
+/// Returns the receipt that `operation` changes, or that its act names.
+fn find_named_receipt(operation: &Operation) -> Option<ReceiptId> {
+    let id = operation.get_definition().target.map(|target| target.id);
+    id.or_else(|| operation.decode_act()?.action.get_receipt())
+}
+
+/// Returns the mass that `leg` names or issues.
+fn compute_leg_mass(leg: &Leg, receipts: &BTreeMap<ReceiptId, Receipt>) -> Mass {
+    let masses = leg.operations.iter().filter_map(|operation| {
+        let named = find_named_receipt(operation).and_then(|id| receipts.get(&id));
+        let issued = (operation.get_definition().issuance).map(|new| (new.quantity, new.unit));
+        let (quantity, unit) = issued.or(named.map(|receipt| (receipt.quantity, receipt.unit)))?;
+        Some(Mass::from_quantity(quantity, unit))
+    });
+    masses.sum()
 }
 
 fn list_parties(deal: &Deal, effects: &[Effect]) -> Vec<Party> {
@@ -288,26 +318,48 @@ async fn determine_status(
 }
 
 impl DealReview {
-    /// Returns whether `file` has the signatures that the leg at `index` needs.
-    pub(super) fn is_leg_signed(&self, file: &DealFile, index: usize) -> bool {
-        let leg = &file.deal.legs[index];
-        let entries =
-            (file.signatures.iter()).filter(|entry| usize::from(entry.leg_index) == index);
-        let signers = self.signers.get(&leg.account);
-        let needed = Vec::from_iter(
-            entries.filter_map(|entry| signers?.get_approvals(&entry.key, leg, self.timestamp_ms)),
-        );
-        needed.iter().any(|count| *count <= needed.len())
-    }
-
-    fn add_legs(&mut self, file: &DealFile, locks: &[DealLock]) {
-        for (index, leg) in file.deal.legs.iter().enumerate() {
-            let standing = match locks.iter().any(|lock| lock.account == leg.account) {
-                true => LegStanding::Locked,
-                false if self.is_leg_signed(file, index) => LegStanding::Signed,
+    /// Sets the standing of each leg that is not locked from the signatures of `file`. Like the
+    /// ledger, it charges the delegates leg by leg.
+    pub(super) fn count_signatures(&mut self, file: &DealFile) {
+        let (now_ms, mut charged_states) = (self.timestamp_ms, BTreeMap::new());
+        for ((review, leg), index) in self.legs.iter_mut().zip(&file.deal.legs).zip(0..) {
+            let signers = self.signers.get(&leg.account);
+            let Some(signers) = signers.filter(|_| review.standing != LegStanding::Locked) else {
+                continue;
+            };
+            let entries = (file.signatures.iter()).filter(|entry| entry.leg_index == index);
+            let mut approvals = Vec::from_iter(entries.filter_map(|entry| {
+                Some((entry.key, signers.get_approvals(&entry.key, leg, now_ms)?))
+            }));
+            if approvals.iter().all(|(key, _)| *key != signers.key) {
+                approvals.retain(|(key, _)| {
+                    let state = (charged_states.get(&(leg.account, *key)))
+                        .or(signers.authority.find_delegate(key))
+                        .and_then(|state| state.charge_mass(now_ms, review.mass));
+                    let is_within_limit = state.is_some();
+                    charged_states.extend(state.map(|state| ((leg.account, *key), state)));
+                    is_within_limit
+                });
+            }
+            review.signature_count = approvals.len();
+            review.required_signature_count =
+                (approvals.iter().map(|(_, count)| *count).min()).unwrap_or(1);
+            review.standing = match review.required_signature_count <= approvals.len() {
+                true => LegStanding::Signed,
                 false => LegStanding::Unsigned,
             };
-            if standing != LegStanding::Locked {
+        }
+    }
+
+    fn add_legs(
+        &mut self,
+        file: &DealFile,
+        locks: &[DealLock],
+        receipts: &BTreeMap<ReceiptId, Receipt>,
+    ) {
+        for leg in &file.deal.legs {
+            let is_locked = locks.iter().any(|lock| lock.account == leg.account);
+            if !is_locked {
                 self.unlocked_accounts.insert(leg.account);
                 self.is_secured &= leg.operations.is_empty();
             }
@@ -315,9 +367,17 @@ impl DealReview {
                 account: leg.account,
                 operations: Vec::from_iter(leg.operations.iter().map(describe_operation)),
                 is_locking: file.deal.locking_accounts.contains(&leg.account),
-                standing,
+                standing: if is_locked {
+                    LegStanding::Locked
+                } else {
+                    LegStanding::Unsigned
+                },
+                signature_count: is_locked.into(),
+                required_signature_count: 1,
+                mass: compute_leg_mass(leg, receipts),
             });
         }
+        self.count_signatures(file);
     }
 }
 
@@ -326,28 +386,16 @@ async fn run_trial(
     client: &Client,
     (deal, locks): (&Deal, &[DealLock]),
     signers: &BTreeMap<AccountId, Signers>,
+    holdings: Vec<Holding<'_>>,
     (state, target): (&StateSummary, ProofTarget),
 ) -> Result<Result<(Vec<Party>, Vec<ActReview>), (usize, Outcome)>> {
-    let ids = deal.iterate_steps().filter_map(|step| {
-        let operation = step.operation?;
-        let id = operation.get_definition().target.map(|target| target.id);
-        id.or_else(|| operation.decode_act()?.action.get_receipt())
-    });
-    let ids = Vec::from_iter(ids.filter(|id| id.0 < state.receipts.size));
-    let receipts = match ids.is_empty() {
-        true => None,
-        false => Some(client.fetch_batch_proof(&ids, target).await?),
-    };
-    let holdings = Vec::from_iter(receipts.iter().flat_map(|proof| proof.iterate_holdings()));
     if let Some(leg) = deal.legs.iter().find(|leg| leg.has_acts()) {
         let appointment =
             (signers.get(&leg.account)).and_then(|signers| signers.appointment.as_ref());
         let acts = review_acts(client, (leg, appointment), holdings, (state, target)).await?;
         return Ok(acts.map(|acts| (Vec::new(), acts)));
     }
-    let refused_issue = find_refused_issue(client, deal, target).await?;
-    let effects =
-        refused_issue.map_or_else(|| compute_effects(deal, locks, holdings.into_iter()), Err);
+    let effects = compute_effects(deal, locks, holdings.into_iter());
     Ok(effects.map(|effects| (list_parties(deal, &effects), Vec::new())))
 }
 
@@ -365,15 +413,41 @@ pub async fn review_deal(
     let record = (proof.find_record(SystemKey::Deal(deal_id))).and_then(SystemRecord::as_deal);
     let locks = record.map_or(&[][..], DealRecord::get_locks);
     let target = ProofTarget::Period(period);
-    let signers = fetch_signers(client, deal, state, target).await?;
-    let effects = run_trial(client, (deal, locks), &signers, (state, target)).await?;
+    let ids = (deal.iterate_steps()).filter_map(|step| find_named_receipt(step.operation?));
+    let ids = Vec::from_iter(ids.filter(|id| id.0 < state.receipts.size));
+    let (signers, batch, locked_pledge, is_void) = tokio::try_join!(
+        fetch_signers(client, deal, state, target),
+        async {
+            Ok(match ids.is_empty() {
+                true => None,
+                false => Some(client.fetch_batch_proof(&ids, target).await?),
+            })
+        },
+        find_locked_pledge(client, deal, state),
+        async { Ok(client.check_deal_void(deal, period).await?) },
+    )?;
+    let holdings = Vec::from_iter(batch.iter().flat_map(|proof| proof.iterate_holdings()));
+    let receipts = BTreeMap::from_iter(
+        (holdings.iter()).map(|holding| (holding.receipt.id, *holding.receipt)),
+    );
+    let site_rejection = find_site_rejection(client, deal, &receipts, (state, target)).await?;
+    let effects = run_trial(client, (deal, locks), &signers, holdings, (state, target)).await?;
+    let is_applicable = effects.is_ok() && site_rejection.is_none();
     let status =
-        determine_status(client, file, record, (state.timestamp_ms, effects.is_ok())).await?;
+        determine_status(client, file, record, (state.timestamp_ms, is_applicable)).await?;
     // Nobody may sign a deal that starts ahead, because it may not be withdrawable yet.
     let is_early = deal.valid_from_ms > state.timestamp_ms.max(client.fetch_time_ms().await);
-    let rejection = (is_early.then_some((0, Outcome::VersionConflict)))
-        .or(effects.as_ref().err().copied())
-        .or(find_refused_step(deal, &signers, !locks.is_empty()));
+    let rejections = [
+        (is_early || is_void).then_some((0, Outcome::VersionConflict)),
+        effects.as_ref().err().copied(),
+        locked_pledge,
+        site_rejection,
+        find_refused_step(deal, &signers, !locks.is_empty()),
+    ];
+    let rejection = rejections
+        .into_iter()
+        .flatten()
+        .min_by_key(|(index, _)| *index);
     let withdrawal = deal.iterate_steps().find(|step| {
         record.is_some_and(|record| record.state == DealState::Withdrawn(step.account))
     });
@@ -387,7 +461,12 @@ pub async fn review_deal(
         ),
     };
     let (parties, acts) = (effects.ok().filter(|_| status == DealStatus::Open)).unwrap_or_default();
+    let created = match status {
+        DealStatus::Committed => find_created_ids(client, file, &signers).await,
+        _ => None,
+    };
     let mut review = DealReview {
+        created,
         deal_id,
         status,
         deadline_ms: deal.deadline_ms,
@@ -401,6 +480,6 @@ pub async fn review_deal(
         timestamp_ms: state.timestamp_ms,
         signers,
     };
-    review.add_legs(file, locks);
+    review.add_legs(file, locks, &receipts);
     Ok(review)
 }

@@ -14,14 +14,16 @@ use super::{
     file::DealFile,
     review::{DealReview, DealStatus, LegStanding, review_deal},
 };
-use crate::{WorkflowError::RefusedDeal, error::Result, get_variant_name};
+use crate::{
+    WorkflowError::RefusedDeal, authorities::find_limit_problem, error::Result, get_variant_name,
+};
 
 /// The result of [`sign_deal`].
 #[derive(Debug)]
 pub struct Signing {
     /// The file with the new signatures.
     pub file: DealFile,
-    /// The review from before them.
+    /// The review with those signatures, from before any lock.
     pub review: DealReview,
     /// Whether the account's legs now have all their approvals.
     pub is_approved: bool,
@@ -72,6 +74,16 @@ pub async fn plan_signing(
             "key {key} is neither the key of account {account} nor that of a delegate that may sign one of its legs"
         )));
     }
+    let unsigned_legs = (legs
+        .iter()
+        .map(|(index, _)| &review.legs[usize::from(*index)]))
+    .filter(|leg| leg.standing == LegStanding::Unsigned);
+    let masses = Vec::from_iter(unsigned_legs.map(|leg| leg.mass));
+    if let Some(delegate) = review.signers[&account].authority.find_delegate(&key)
+        && let Some(problem) = find_limit_problem(delegate, review.timestamp_ms, &masses)
+    {
+        return Err(RefusedDeal(problem));
+    }
     Ok(SigningPlan {
         review,
         legs,
@@ -117,14 +129,13 @@ impl SigningPlan {
 
     /// Returns the standing of the account in `file`, which has the new signatures.
     pub fn finish_signing(self, file: DealFile) -> Signing {
-        let (deal, review, account) = (&file.deal, self.review, self.account);
+        let (deal, mut review, account) = (&file.deal, self.review, self.account);
+        review.count_signatures(&file);
         let is_own = |index: usize| deal.legs[index].account == account;
         let own_indexes = Vec::from_iter((0..deal.legs.len()).filter(|index| is_own(*index)));
         let is_locked = review.legs[own_indexes[0]].standing == LegStanding::Locked;
-        let is_approved = is_locked
-            || own_indexes
-                .iter()
-                .all(|index| review.is_leg_signed(&file, *index));
+        let is_approved =
+            (own_indexes.iter()).all(|index| review.legs[*index].standing != LegStanding::Unsigned);
         let lock =
             (is_approved && !is_locked && deal.locking_accounts.contains(&account)).then(|| {
                 // A request is public, so it must not reveal the signatures of other parties.

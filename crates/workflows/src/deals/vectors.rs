@@ -2,7 +2,9 @@
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use serde_json::{Value, from_value, json};
-use vidalia_book::{build_number_key, compute_number_fingerprint};
+use vidalia_book::{
+    build_number_key, build_similarity_key, compute_number_fingerprint, compute_similarity_hash,
+};
 use vidalia_client::sign_legs;
 use vidalia_crypto::SigningKey;
 use vidalia_types::{
@@ -33,6 +35,19 @@ const NUMBERS: [&str; 16] = [
     "ΟΔΟΣ",
     "İ\u{85}\u{feff}1",
     "\u{1f33d}",
+];
+const SPELLINGS: [&str; 11] = [
+    "#1001",
+    "No. 1001",
+    "№ 1001",
+    "1001.",
+    "10\u{202a}01",
+    "A 17",
+    "A-17/2",
+    "1-11",
+    "11-1",
+    "no",
+    "No A-17",
 ];
 
 /// Receipt 0 is free, or locked if `is_locked`. 1 is pledged, 2 is the warehouse's, 3 is retired.
@@ -261,12 +276,20 @@ fn match_shared_vectors() {
             compute_number_fingerprint(text)
         ])
     });
+    let similar_numbers = (NUMBERS.iter().chain(&SPELLINGS)).map(|text| {
+        json!([
+            text,
+            build_similarity_key(text),
+            compute_similarity_hash(text)
+        ])
+    });
     let vectors = json!({
         "registry_id": registry_id,
         "holdings": [build_holdings(false), build_holdings(true)],
         "effects": Vec::from_iter((0..CASE_COUNT).map(|index| generate_effect_case(&mut rng, index))),
         "files": generate_file_cases(&registry_id),
         "numbers": numbers,
+        "similar_numbers": Vec::from_iter(similar_numbers),
     });
     let text = (vectors.to_string())
         .replace(",{\"deal\":{\"deadline", ",\n{\"deal\":{\"deadline")

@@ -13,9 +13,9 @@ use vidalia_types::{
         ReceiptsResponse, RequestStatus, StatusResponse, SubmitRequest, WaitQuery,
     },
     queries::{
-        ChangeFilter, CursorPeriodQuery, DatedPage, DigestQuery, HeightRange, IdCursor, IdPage,
-        NumberMatches, NumberQuery, PageQuery, ReceiptPage, SerialRange, SiteQuota, SuspendedSites,
-        TitleQuery,
+        ChangeFilter, CursorPeriodQuery, DatedPage, DealInterval, DealValidity, DigestQuery,
+        HeightRange, IdCursor, IdPage, NumberMatches, NumberQuery, PageQuery, ReceiptPage,
+        SerialRange, SiteQuota, SuspendedSites, TitleQuery,
     },
     signed_answer::AgesResponse,
     signed_history::{CommitteeProof, CommitteeQuery, SignedHistory},
@@ -323,6 +323,15 @@ fn add_listing_routes(document: &mut Document) {
         )
         .with_query::<ProofQuery>()
         .with_response::<SuspendedSites>(200, "Site ids in ascending order");
+    document
+        .add_route(
+            "GET /v1/deals/validity",
+            "getDealValidity",
+            "Whether a restart has voided a deal, unproved",
+        )
+        .with_query::<DealInterval>()
+        .with_query::<ProofQuery>()
+        .with_response::<DealValidity>(200, "The answer at the selected checkpoint");
     document
         .add_route(
             "GET /v1/accounts/{id}/receipts",

@@ -19,6 +19,7 @@ use vidalia_system::{
 use vidalia_types::SiteId;
 use vidalia_workflows::export::{ExportOptions, export_site};
 
+use crate::commands::files::describe_list;
 use crate::commands::{documents::files::parse_replaced_file, registry::RegistryArguments};
 
 #[derive(Debug, clap::Args)]
@@ -69,9 +70,11 @@ pub async fn export_book(arguments: ExportArguments, output: Output) -> CommandR
         format!("at periods {first_period} to {period}; the totals may not be those of one moment")
     };
     let text = format_args!(
-        "wrote {} receipts to {}, proved {time}\ntotals of the active receipts:{}",
+        "wrote {} receipts to {}, proved {time}{}{}\ntotals of the active receipts:{}",
         report.row_count,
         path.display(),
+        describe_list("locked for a deal: receipts", &report.locked_receipts),
+        describe_list("held by the registrar: receipts", &report.held_receipts),
         report.totals
     );
     output.print_result(&json!(report), text);

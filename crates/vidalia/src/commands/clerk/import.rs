@@ -101,6 +101,7 @@ pub async fn import_book(arguments: ImportArguments, output: Output) -> CommandR
     let format = FileFormat {
         date_order: arguments.date_order,
         bushel_weights: arguments.bushel_weight,
+        expected_totals: arguments.expect_total,
         ..arguments.format.into()
     };
     let book = read_table(&arguments.file, |bytes| {
@@ -108,7 +109,7 @@ pub async fn import_book(arguments: ImportArguments, output: Output) -> CommandR
     })?;
     let session = BulkSession::open(&arguments.signer)?;
     let context = session.build_context();
-    let import = plan_import(context, &book, &format, &arguments.expect_total, target).await?;
+    let import = plan_import(context, &book, &format, target).await?;
     let report = if arguments.dry_run {
         import.build_report()
     } else {

@@ -19,13 +19,13 @@ use vidalia_types::{
 };
 use vidalia_workflows::{
     deals::{
-        DealFile, DealOptions, DealStatus, PartyStep, count_new_receipts, determine_ending,
-        draft_approval, draft_deal, find_obstacle, review_deal, sign_deal,
+        DealFile, DealOptions, DealStatus, PartyStep, determine_ending, draft_approval, draft_deal,
+        find_lock_obstacle, find_obstacle, review_deal, sign_deal,
     },
     reports::WriteReport,
 };
 
-use super::duration::parse_duration;
+use super::{duration::parse_duration, text::describe_creations};
 use crate::commands::{
     documents::text::Describe,
     registry::{RegistryArguments, Session, SignerArguments, open_key},
@@ -210,8 +210,14 @@ async fn add_signature(arguments: SignArguments, output: Output) -> CommandResul
     if let Some(lock) = signing.lock {
         let acknowledgment = session.submit_operations(vec![lock]).await?;
         json["lock"] = json!(WriteReport::new(&acknowledgment, 0));
-        match find_obstacle(&file.deal, &acknowledgment) {
-            None => text += &format!("\nlocked at height {}", acknowledgment.block.record.height),
+        match find_lock_obstacle(&file.deal, &acknowledgment) {
+            None if acknowledgment.result.outcome == Outcome::Committed => {
+                text += &format!("\nlocked at height {}", acknowledgment.block.record.height);
+            }
+            None => {
+                json["lock"] = json!({"outcome": Outcome::Committed});
+                text += "\nlocked by an earlier request";
+            }
             Some(obstacle) => {
                 text += &format!("\nNOT LOCKED: {obstacle}");
                 (json["obstacle"], status) = (json!(obstacle), ExitStatus::Rejected);
@@ -264,15 +270,8 @@ async fn end_deal(
         file.deal.compute_id(),
         find_obstacle(&file.deal, &acknowledgment),
     );
-    let status = determine_ending(&session.client, file, &acknowledgment, expected).await;
-    let report = WriteReport::new(
-        &acknowledgment,
-        if expected == DealStatus::Committed {
-            count_new_receipts(&file.deal)
-        } else {
-            0
-        },
-    );
+    let ending = determine_ending(&session.client, file, &acknowledgment, expected).await;
+    let (status, report) = (ending.status, WriteReport::new(&acknowledgment, 0));
     let (mut json, name) = (json!(report), get_variant_name(&status));
     let mut text = match &obstacle {
         None => format!(
@@ -281,7 +280,12 @@ async fn end_deal(
         ),
         Some(_) if status == expected => {
             json = json!({"outcome": Outcome::Committed});
-            format!("{name} by an earlier request")
+            let mut text = format!("{name} by an earlier request");
+            if let Some(height) = ending.commit_height {
+                json["height"] = json!(height);
+                text += &format!(" at height {height}");
+            }
+            text
         }
         Some(obstacle) => {
             json["obstacle"] = json!(obstacle);
@@ -289,12 +293,18 @@ async fn end_deal(
         }
     };
     text += &format!("\ndeal {id}");
-    text.extend(
-        report
-            .receipts
-            .iter()
-            .map(|id| format!("\nnew receipt {id}")),
-    );
+    if status == DealStatus::Committed {
+        text += &describe_creations(ending.created.as_ref());
+    }
+    if let Some(created) = &ending.created {
+        if !created.receipts.is_empty() {
+            json["receipts"] = json!(created.receipts);
+        }
+        if let Some(account) = created.accounts.first() {
+            json["account"] = json!(account);
+            json["checksummed_account"] = json!(account.to_checksummed());
+        }
+    }
     (json["deal_id"], json["status"]) = (json!(id), json!(status));
     output.print_result(&json, text);
     Ok(match status {

@@ -2,10 +2,11 @@
 
 use std::{collections::BTreeSet, path::PathBuf, time::Duration};
 
+use anyhow::ensure;
 use serde_json::json;
 use vidalia_book::Amount;
 use vidalia_cli::{
-    failure::{CommandResult, ExitStatus},
+    failure::{CommandResult, ExitStatus, UsageError},
     output::Output,
 };
 use vidalia_client::ProofTarget;
@@ -25,7 +26,7 @@ use crate::commands::{
 
 #[derive(Debug, clap::Subcommand)]
 pub enum DelegateCommand {
-    /// Let a further key sign some operations for your account, or change what it may sign
+    /// Let a further key sign some operations for your account, or change what it may sign. An omitted limit stays as it is
     Add(AddArguments),
     /// Remove a delegate
     Remove(DelegateArguments),
@@ -52,15 +53,28 @@ pub struct AddArguments {
     /// leg without operations, and order for an act of the registrar
     #[arg(long, value_name = "NAME", value_delimiter = ',', required = true)]
     operations: Vec<Permission>,
-    /// Delegates, this one included, that must sign; above 1, they sign a deal
-    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=MAX_APPROVALS as i64))]
-    approvals: u8,
-    /// Most grain in the operations of one UTC day, such as 500t [default: no limit]
-    #[arg(long, value_name = "AMOUNT", value_parser = parse_grams)]
-    daily_limit: Option<u64>,
-    /// Time until the delegate expires, such as 90d [default: never]
-    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
-    valid_for: Option<Duration>,
+    /// Delegates, this one included, that must sign; above 1, they sign a deal [default: 1 for a new delegate]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=MAX_APPROVALS as i64))]
+    approvals: Option<u8>,
+    /// Most grain in the operations of one UTC day, such as 500t, or none [default: none for a new delegate]
+    #[arg(long, value_name = "AMOUNT", value_parser = |text: &str| Limit::parse_argument(text, parse_grams))]
+    daily_limit: Option<Limit<u64>>,
+    /// Time until the delegate expires, such as 90d, or none [default: none for a new delegate]
+    #[arg(long, value_name = "DURATION", value_parser = |text: &str| Limit::parse_argument(text, parse_duration))]
+    valid_for: Option<Limit<Duration>>,
+}
+
+/// A value, or `none` to remove the limit.
+#[derive(Clone, Copy, Debug)]
+struct Limit<T>(Option<T>);
+
+impl<T> Limit<T> {
+    fn parse_argument<E>(text: &str, parse_value: fn(&str) -> Result<T, E>) -> Result<Self, E> {
+        (text != "none")
+            .then(|| parse_value(text))
+            .transpose()
+            .map(Self)
+    }
 }
 
 #[derive(Debug, clap::Args)]
@@ -157,13 +171,29 @@ async fn add_delegate(arguments: AddArguments, output: Output) -> CommandResult 
         Some(public_key) => public_key,
         None => assign_key_file(path, session.account)?,
     };
+    let authority = (session.client).fetch_authority(session.account, ProofTarget::Current);
+    let authority = authority.await?;
     let now_ms = session.client.fetch_time_ms().await;
+    let existing = authority.find_delegate(&key);
+    ensure!(
+        arguments.valid_for.is_some() || !existing.is_some_and(|state| state.is_expired(now_ms)),
+        UsageError(format!(
+            "delegate {key} has expired; renew it with --valid-for DURATION or --valid-for none"
+        ))
+    );
+    let existing = existing.map(|state| &state.delegate);
     let delegate = Delegate {
         key,
         operations: Vec::from_iter(BTreeSet::from_iter(arguments.operations)),
-        approvals: arguments.approvals,
-        max_daily_grams: arguments.daily_limit,
-        expires_at_ms: (arguments.valid_for).map(|duration| now_ms + duration.as_millis() as u64),
+        approvals: (arguments.approvals.or(existing.map(|old| old.approvals))).unwrap_or(1),
+        max_daily_grams: match arguments.daily_limit {
+            Some(Limit(grams)) => grams,
+            None => existing.and_then(|old| old.max_daily_grams),
+        },
+        expires_at_ms: match arguments.valid_for {
+            Some(Limit(duration)) => duration.map(|duration| now_ms + duration.as_millis() as u64),
+            None => existing.and_then(|old| old.expires_at_ms),
+        },
     };
     submit_extension(&session, Extension::AddDelegate(delegate), output).await
 }

@@ -1,9 +1,10 @@
 //! The review of a deal, for people.
 
+use vidalia_book::format_traded_quantity;
 use vidalia_cli::output::get_variant_name;
 use vidalia_types::{AccountId, LEDGER_ACCOUNT, format_quantity};
 use vidalia_workflows::deals::{
-    ActReview, DealReview, DealStatus, Effect, LegStanding, Right, describe_action,
+    ActReview, CreatedIds, DealReview, DealStatus, Effect, LegStanding, Right, describe_action,
 };
 
 use super::duration::format_duration;
@@ -17,7 +18,11 @@ fn describe_effect(effect: &Effect, is_given: bool) -> String {
     };
     subject += &format!(
         " ({} of {} at site {}",
-        format_quantity(effect.quantity, effect.unit),
+        format_traded_quantity(
+            (effect.quantity, effect.unit),
+            effect.commodity,
+            effect.terms.as_bytes()
+        ),
         effect.commodity.get_name(),
         effect.site
     );
@@ -28,10 +33,11 @@ fn describe_effect(effect: &Effect, is_given: bool) -> String {
         ")"
     };
     let subject = match (effect.right, effect.pledgee) {
-        (Right::Title, None) => subject,
-        (Right::Title, Some(pledgee)) => {
+        // Only an issue can give a pledged receipt. Otherwise the new holder makes the pledge.
+        (Right::Title, Some(pledgee)) if effect.receipt.is_none() => {
             format!("{subject}, PLEDGED to {},", pledgee.to_checksummed())
         }
+        (Right::Title, _) => subject,
         (Right::Pledge, _) => format!("a pledge of {subject}"),
         (Right::Release, _) => format!("the release of {subject}"),
     };
@@ -62,16 +68,31 @@ fn describe_act(act: &ActReview) -> String {
     line
 }
 
+/// Returns a line break and a line for each id that a committed deal has created.
+pub fn describe_creations(created: Option<&CreatedIds>) -> String {
+    let Some(CreatedIds { receipts, accounts }) = created else {
+        return "\nthe operators do not show the ids of its new receipts or accounts".to_owned();
+    };
+    let receipts = receipts.iter().map(|id| format!("\nnew receipt {id}"));
+    let accounts = (accounts.iter()).map(|id| format!("\nnew account {}", id.to_checksummed()));
+    receipts.chain(accounts).collect()
+}
+
 fn describe_status(review: &DealReview) -> String {
     let deadline = format_time(review.deadline_ms);
     let unlocked = review.unlocked_accounts.iter().copied();
     let unlocked = Vec::from_iter(unlocked.map(AccountId::to_checksummed)).join(", ");
+    let unsigned = (review.legs.iter()).filter(|leg| leg.standing == LegStanding::Unsigned);
+    let unsigned = Vec::from_iter(unsigned.map(|leg| leg.account.to_checksummed())).join(", ");
     match review.status {
         DealStatus::Open if unlocked.is_empty() => {
             format!("open and locked: anyone can submit it until {deadline}")
         }
+        DealStatus::Open if review.is_secured && unsigned.is_empty() => format!(
+            "open and locked: anyone can submit it until {deadline}, unless {unlocked} withdraws first"
+        ),
         DealStatus::Open if review.is_secured => format!(
-            "open and locked until {deadline}: it needs only the confirmation of {unlocked}, who can also withdraw"
+            "open and locked until {deadline}: it needs only the confirmation of {unsigned}, and {unlocked} can still withdraw"
         ),
         DealStatus::Open => {
             format!("open until {deadline}, and not secured: {unlocked} can still withdraw")
@@ -98,10 +119,19 @@ impl Describe for DealReview {
                 operations.as_deref().unwrap_or("confirm")
             );
             if self.status == DealStatus::Open {
+                let standing = match (leg.standing, leg.signature_count) {
+                    (LegStanding::Unsigned, count @ 1..) => {
+                        format!("{count} of {} approvals", leg.required_signature_count)
+                    }
+                    (standing, _) => get_variant_name(&standing),
+                };
                 let will_lock = leg.is_locking && leg.standing != LegStanding::Locked;
                 let note = if will_lock { "; signing locks it" } else { "" };
-                text += &format!(" [{}{note}]", get_variant_name(&leg.standing));
+                text += &format!(" [{standing}{note}]");
             }
+        }
+        if self.status == DealStatus::Committed {
+            text += &describe_creations(self.created.as_ref());
         }
         text.extend((self.acts.iter()).map(|act| format!("\n  {}", describe_act(act))));
         for party in &self.parties {

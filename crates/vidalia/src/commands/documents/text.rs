@@ -5,7 +5,7 @@ use std::{io, path::Path};
 use jiff::Timestamp;
 use serde::Serialize;
 use serde_json::json;
-use vidalia_book::parse_terms;
+use vidalia_book::{format_traded_quantity, parse_terms};
 use vidalia_cli::output::{Output, get_variant_name};
 use vidalia_client::get_unix_ms;
 use vidalia_types::{
@@ -77,6 +77,9 @@ fn describe_change(change: &Change) -> String {
     line.extend((change.order).map(|hash| format!(" by the registrar under order {hash}")));
     line.extend((change.due_ms).map(|due_ms| format!(", due {}", format_time(due_ms))));
     line.extend((change.key).map(|key| format!(" with key {:.16}", key.to_string())));
+    line.extend(
+        (change.cosigners.iter()).map(|key| format!(", signed by key {:.16}", key.to_string())),
+    );
     line
 }
 
@@ -126,7 +129,11 @@ impl Describe for ReceiptReport<'_> {
             receipt.id,
             get_variant_name(&receipt.status),
             receipt.version,
-            format_quantity(receipt.quantity, receipt.unit),
+            format_traded_quantity(
+                (receipt.quantity, receipt.unit),
+                receipt.commodity,
+                self.terms.as_bytes()
+            ),
             receipt.commodity.get_name(),
             receipt.site,
         )

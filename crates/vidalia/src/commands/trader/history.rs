@@ -109,8 +109,10 @@ pub async fn show_title(arguments: TitleArguments, output: Output) -> CommandRes
         write_compact_json(path, &title.proof, &check_state_proof)?;
         save_site_proof(&client, &title.proof.current, path).await;
     }
-    // The text has no cursors.
-    let has_feed_cursors = output == Output::Json && add_feed_cursors(&client, &mut title).await;
+    // The text has no cursors, and only a deal or a derived request has further signers.
+    let needs_feed = output == Output::Json
+        || (title.changes.iter()).any(|change| change.deal.is_some() || change.key.is_none());
+    let has_feed_cursors = needs_feed && add_feed_cursors(&client, &mut title).await;
     let report = TitleOutput {
         title: TitleReport::new(&title),
         has_feed_cursors,

@@ -208,6 +208,7 @@ fn restore_data(cluster: &mut TestCluster, directories: &[[PathBuf; 2]]) {
 async fn restart_from_backups_with_a_declared_loss() {
     let mut cluster = start_archiving_cluster().await;
     let directories = back_up_data(&mut cluster).await;
+    (cluster.workspace).check_read("deal draft --output deal 2:transfer:2:3", 0);
     cluster
         .workspace
         .check_write(1, "transfer --receipt 1 --to 40", 0);
@@ -228,6 +229,11 @@ async fn restart_from_backups_with_a_declared_loss() {
     endorse_and_apply(&cluster, 0..4, " --accept-loss");
     start_and_wait_until_healthy(&mut cluster, 0..4).await;
     cluster.workspace.check_receipt(1, "--holder 1");
+    // The restart has voided the draft.
+    assert_eq!(
+        cluster.workspace.check_read("deal show deal", 1)["status"],
+        "blocked"
+    );
     wait_until(
         "the running mirror drops the checkpoint of a lost block",
         async || {
