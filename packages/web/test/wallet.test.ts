@@ -23,7 +23,12 @@ import {
   listTotals,
   parseDecimal,
 } from "../src/quantities.js";
-import { buildNumberKey, computeNumberFingerprint } from "../src/receipt-numbers.js";
+import {
+  buildNumberKey,
+  buildSimilarityKey,
+  computeNumberFingerprint,
+  computeSimilarityHash,
+} from "../src/receipt-numbers.js";
 import { DealRejection, computeEffects } from "../src/wallet/deal-effects.js";
 import * as keys from "../src/wallet/keys.js";
 import { formatLedgerTime } from "../src/wallet/wording.js";
@@ -36,6 +41,7 @@ const VECTORS = JSON.parse(
   effects: { deal: object; is_locked: boolean; result: object }[];
   files: { file: object; is_valid: boolean }[];
   numbers: [string, string, number][];
+  similar_numbers: [string, string, number][];
 };
 const { registry_id } = VECTORS;
 
@@ -92,6 +98,11 @@ test("normalize receipt numbers as the operators' index does", () => {
       expected,
       text,
     );
+});
+
+test("find similar receipt numbers as the command line does", () => {
+  for (const [text, ...expected] of VECTORS.similar_numbers)
+    assert.deepEqual([buildSimilarityKey(text), computeSimilarityHash(text)], expected, text);
 });
 
 test("name the bushel of a total that includes other bushels", () => {

@@ -6,6 +6,22 @@ import { describe, test } from "node:test";
 import * as live from "./harness.js";
 import { enterTicket, fillFields, tapControl, waitForText } from "./harness.js";
 
+async function askAboutSimilarNumbers(): Promise<void> {
+  const { page } = await live.enrolClerk();
+  await live.issueReceipt(42, "1001");
+  await live.issueReceipt(42, "A-0017");
+  const sent = live.watchRequests(page.context());
+  for (const number of ["#1001", "No. 1001", "1001.", "A 0017", "A0017"]) {
+    await enterTicket(page, number, 42, "1000");
+    const text = await waitForText(page, /another spelling|Before you confirm/);
+    assert.match(text, /another spelling.*Ticket number (1001|A-0017) /, number);
+  }
+  assert.equal(sent.size, 0);
+  await tapControl(page, "It is another ticket");
+  await tapControl(page, "Confirm");
+  await waitForText(page, /✓ Done.*Ticket number A0017 /);
+}
+
 async function refuseInvalidFields(): Promise<void> {
   const { page, key } = await live.enrolClerk();
   await enterTicket(page, "\u200b", 42);
@@ -37,6 +53,7 @@ async function keepFormAfterLateResult(): Promise<void> {
 }
 
 void describe("wallet", { concurrency: true }, () => {
+  test("ask before issuing a number in another spelling", askAboutSimilarNumbers);
   test("refuse an invisible number, an ancient date and a removed key", refuseInvalidFields);
   test("keep the next form when a result arrives late", keepFormAfterLateResult);
 });
