@@ -14,6 +14,8 @@ const MAX_READING_DURATION: Duration = Duration::from_millis(10);
 #[derive(Clone, Copy, Debug)]
 pub struct Clock {
     origin: Duration,
+    #[cfg(test)]
+    fixed_reading: Option<Now>,
 }
 
 /// Unlike `Instant`, this clock runs while the machine is suspended.
@@ -25,10 +27,25 @@ impl Clock {
     pub fn start() -> Self {
         Self {
             origin: read_boot_clock(),
+            #[cfg(test)]
+            fixed_reading: None,
+        }
+    }
+
+    /// Returns a clock whose `get_now` is always `reading`.
+    #[cfg(test)]
+    pub fn from_fixed_reading(reading: Now) -> Self {
+        Self {
+            fixed_reading: Some(reading),
+            ..Self::start()
         }
     }
 
     pub fn get_now(self) -> Now {
+        #[cfg(test)]
+        if let Some(reading) = self.fixed_reading {
+            return reading;
+        }
         loop {
             let boot_time = read_boot_clock();
             let unix_time = SystemTime::now().duration_since(UNIX_EPOCH);

@@ -144,6 +144,21 @@ fn report_saturation_while_verification_or_execution_is_behind() {
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue: a starved voter keeps its clients")]
+fn shed_clients_while_only_the_own_verification_is_behind() {
+    let mut registry = LoadedRegistry::start();
+    registry.harness.is_verifier_stalled = true;
+    registry.run_rounds(10, &[0, 1, 2], &[]);
+    assert!(registry.is_reporting_saturation());
+    let harness = &mut registry.harness;
+    let budget_bytes = harness.consensus.compute_admission_budget(harness.now);
+    assert!(
+        budget_bytes == 0,
+        "known issue: a starved voter keeps its clients: {budget_bytes} bytes"
+    );
+}
+
 /// A slow leader would otherwise lower the estimate.
 #[test]
 fn report_no_saturation_while_batches_only_wait_for_the_window() {

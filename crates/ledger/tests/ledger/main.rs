@@ -12,6 +12,7 @@ mod extensions;
 mod fuzz;
 mod genesis;
 mod harness;
+mod known_issues;
 mod model;
 mod model_deals;
 mod model_registrar;

@@ -5,6 +5,7 @@ mod backups;
 mod forwarding;
 mod halts;
 mod handover;
+mod known_issues;
 mod lost_keys;
 mod reboots;
 mod rebuilds;

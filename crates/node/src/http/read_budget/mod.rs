@@ -330,4 +330,6 @@ async fn run_call(State(budget): State<Arc<ReadBudget>>, request: Request, next:
 }
 
 #[cfg(test)]
+mod known_issues;
+#[cfg(test)]
 mod tests;
