@@ -47,7 +47,8 @@ fn run_until_all_are_healthy_in_a_later_epoch(cluster: &mut Cluster) -> Result<(
             && operators
                 .iter()
                 .all(|id| check_health(cluster, *id).is_ok())
-    })
+    })?;
+    cluster.run_until_checkpoint(&operators, 10_000)
 }
 
 /// Operator 3 is restored before its report, and operator 2 after the agreement.
