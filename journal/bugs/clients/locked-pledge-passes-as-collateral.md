@@ -16,7 +16,7 @@ A proof whose state has no system table needs no call.
 | Proofs of every deal record | Anyone can add records, and each takes a round trip. |
 | The lock in the receipt | It would be proved, also offline. But it changes the versions that legs name, and the bank's portfolio would lose the receipt before the bank is paid. |
 
-**Cost.** While the registry has any delegate, deal or hold, a collateral check needs the committee and one more round trip to `f + 1` operators of this release. An operator keeps each lock of a pledge for 100 s after its end.
+**Cost.** While the registry has any delegate, deal or hold, a collateral check needs the committee and one more round trip to `f + 1` operators of this release. An operator keeps each lock of a pledge for 100 s after its end, in at most 64 MiB; a flood of locks shortens that time.
 An offline check cannot see the lock. Only the pledgee can make one, so no borrower can hide anything with it.
 
 **Tests.** `match_each_collateral_verdict_with_the_ledger` compares the verdict with the ledger's outcome of an enforcement, under random locks, holds and suspensions.

@@ -8,6 +8,10 @@ use crate::LedgerReader;
 
 /// Time for which an ended lock is kept. It exceeds the age of the oldest state with proofs.
 const RETENTION_MS: u64 = 100_000;
+/// Memory of the ended locks, beyond which the oldest are dropped earlier.
+const MAX_ENDED_BYTES: usize = 64 << 20;
+/// Memory of an ended lock without its receipts.
+const ENTRY_BYTES: usize = 320;
 
 /// The account, the deal and the first height of a lock.
 type LockKey = (AccountId, DealId, Height);
@@ -20,6 +24,11 @@ pub(crate) struct LockLog {
     locks: BTreeMap<LockKey, (LockedPledges, Option<Height>)>,
     /// The ended locks in order, each with the timestamp and the height of its end.
     ends: VecDeque<(u64, Height, LockKey)>,
+    ended_bytes: usize,
+}
+
+fn estimate_bytes(pledges: &LockedPledges) -> usize {
+    ENTRY_BYTES + size_of_val(&pledges.receipts[..])
 }
 
 fn list_pledges(record: Option<&DealRecord>) -> BTreeMap<AccountId, LockedPledges> {
@@ -50,6 +59,7 @@ impl LockLog {
                 }),
             ),
             ends: VecDeque::new(),
+            ended_bytes: 0,
         }
     }
 
@@ -71,6 +81,7 @@ impl LockLog {
                 let (key, (_, end)) =
                     (self.locks.range_mut(range).next_back()).expect("each lock has an entry");
                 *end = Some(height);
+                self.ended_bytes += estimate_bytes(&pledges);
                 self.ends.push_back((block.timestamp_ms, height, *key));
             }
             for (account, pledges) in current {
@@ -78,9 +89,13 @@ impl LockLog {
             }
         }
         self.last_height = height;
-        let is_old = |end: &mut (u64, _, _)| end.0.abs_diff(block.timestamp_ms) > RETENTION_MS;
-        while let Some((_, end_height, key)) = self.ends.pop_front_if(is_old) {
-            self.locks.remove(&key);
+        while let Some(&(end_ms, end_height, key)) = self.ends.front()
+            && (end_ms.abs_diff(block.timestamp_ms) > RETENTION_MS
+                || self.ended_bytes > MAX_ENDED_BYTES)
+        {
+            self.ends.pop_front();
+            let (pledges, _) = self.locks.remove(&key).expect("each end has an entry");
+            self.ended_bytes -= estimate_bytes(&pledges);
             self.first_height = end_height;
         }
     }
@@ -106,5 +121,36 @@ impl LedgerReader {
         Some(Vec::from_iter(
             locks.map(|(_, (pledges, _))| pledges.clone()),
         ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vidalia_types::{DealLock, DealState, ReceiptId, RestartDocument};
+
+    use super::*;
+
+    #[test]
+    fn drop_oldest_ended_locks_beyond_the_memory_limit() {
+        let lock = DealLock {
+            account: AccountId(1),
+            leg_keys: Vec::new(),
+            held_receipts: Vec::new(),
+            pledged_receipts: vec![ReceiptId(0); MAX_ENDED_BYTES / 16],
+            is_inherited: false,
+        };
+        let record = DealRecord {
+            id: DealId([0; 32]),
+            deadline_ms: 0,
+            state: DealState::Locked(vec![lock]),
+        };
+        let mut log = LockLog::new(Height(0), &[]);
+        let mut block = RestartDocument::default().build_block();
+        let (start, end) = ([None, Some(&record)], [Some(&record), None]);
+        for (change, height) in [start, end, start, end].into_iter().zip(1..) {
+            block.height = Height(height);
+            log.record_block(&block, [change].into_iter());
+        }
+        assert_eq!((log.first_height, log.locks.len()), (Height(2), 1));
     }
 }
