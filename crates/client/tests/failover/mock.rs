@@ -200,14 +200,11 @@ async fn answer_call(operator: &Operator, uri: &Uri, body: Bytes) -> Response {
     let Query(query) = Query::<ProofQuery>::try_from_uri(uri).unwrap();
     operator.call_count.fetch_add(1, Ordering::Relaxed);
     let behavior = *operator.behavior.lock();
-    if matches!(behavior, Behavior::Throttled) {
-        operator.simulate_upload(&body, 25_000, 4).await;
-    }
-    if matches!(behavior, Behavior::Delayed) {
-        tokio::time::sleep(Duration::from_secs(3)).await;
-    }
-    if matches!(behavior, Behavior::RecentChange) {
-        tokio::time::sleep(Duration::from_millis(100)).await;
+    match behavior {
+        Behavior::Throttled => operator.simulate_upload(&body, 25_000, 4).await,
+        Behavior::Delayed => tokio::time::sleep(Duration::from_secs(3)).await,
+        Behavior::RecentChange => tokio::time::sleep(Duration::from_millis(100)).await,
+        _ => {}
     }
     if matches!(behavior, Behavior::SlowUplink) {
         let upload = operator.simulate_upload(&body, 500, 40);
