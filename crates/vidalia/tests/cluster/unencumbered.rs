@@ -85,6 +85,8 @@ async fn refuse_receipt_and_title_proof_without_site() {
     fs::remove_file(workspace.get_path(SITE_FILE)).unwrap();
     check_refusal("proof.json");
     workspace.check_read("title --receipt 1 --output title.json", 0);
+    verify_seller(&cluster, "title.json", 0);
+    fs::remove_file(workspace.get_path("title.json.site")).unwrap();
     check_refusal("title.json");
 }
 
