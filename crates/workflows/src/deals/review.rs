@@ -399,6 +399,29 @@ async fn run_trial(
     Ok(effects.map(|effects| (list_parties(deal, &effects), Vec::new())))
 }
 
+/// Blocks an open deal that has a `rejection`, and returns its status with the cause.
+fn select_obstacle(
+    deal: &Deal,
+    record: Option<&DealRecord>,
+    status: DealStatus,
+    rejection: Option<(usize, Outcome)>,
+) -> (DealStatus, Option<Obstacle>) {
+    let withdrawal = deal.iterate_steps().find(|step| {
+        record.is_some_and(|record| record.state == DealState::Withdrawn(step.account))
+    });
+    let (status, rejection) = match status {
+        DealStatus::Open | DealStatus::Blocked if rejection.is_some() => {
+            (DealStatus::Blocked, rejection)
+        }
+        status => (
+            status,
+            withdrawal.map(|step| (step.index, Outcome::VersionConflict)),
+        ),
+    };
+    let obstacle = rejection.map(|(index, outcome)| Obstacle::new(deal, index, outcome));
+    (status, obstacle)
+}
+
 /// Reviews the deal of `file` at a checkpoint that satisfies `target`.
 pub async fn review_deal(
     client: &Client,
@@ -448,18 +471,7 @@ pub async fn review_deal(
         .into_iter()
         .flatten()
         .min_by_key(|(index, _)| *index);
-    let withdrawal = deal.iterate_steps().find(|step| {
-        record.is_some_and(|record| record.state == DealState::Withdrawn(step.account))
-    });
-    let (status, rejection) = match status {
-        DealStatus::Open | DealStatus::Blocked if rejection.is_some() => {
-            (DealStatus::Blocked, rejection)
-        }
-        status => (
-            status,
-            withdrawal.map(|step| (step.index, Outcome::VersionConflict)),
-        ),
-    };
+    let (status, obstacle) = select_obstacle(deal, record, status, rejection);
     let (parties, acts) = (effects.ok().filter(|_| status == DealStatus::Open)).unwrap_or_default();
     let created = match status {
         DealStatus::Committed => find_created_ids(client, file, &signers).await,
@@ -476,7 +488,7 @@ pub async fn review_deal(
         acts,
         is_secured: status == DealStatus::Open,
         unlocked_accounts: BTreeSet::new(),
-        obstacle: rejection.map(|(index, outcome)| Obstacle::new(deal, index, outcome)),
+        obstacle,
         timestamp_ms: state.timestamp_ms,
         signers,
     };
