@@ -91,3 +91,28 @@ The misses with faults that we examined have one cause: with 33 faulty members, 
 - An operator that is short of CPU time sheds all its clients at once; they cause [about 40% of its load](../decisions/starved-operators.md).
 - Fewer packets for each batch. The kernel and the tunnel take as much as the operator.
 - A longer first term for a successor, which would weaken the guarantee for five faulty successors.
+
+## Beside release 0.2.0
+
+The manual's figures of 0.3.0, with those of 0.2.0. The last rows are [of the components and clients](figures-0.3.0.md).
+
+| Measure | 0.3.0 | 0.2.0 |
+|---|---|---|
+| Acknowledgment, p99 | 0.48 and **1.4 s** | 0.85 s |
+| Submit to proof, p99 | 2.42 and **2.88 s** | 2.62 s |
+| Submit to proof, p99, degraded scenarios 201 and 9008 | 3.4 and 3.2 s | 5.3 and 11.4 s |
+| Submit to proof, p99, two of those on the same machines | 3.2 and 14.8 s | 7.3 and 23.4 s |
+| Maximum lag in the twenty scenarios | **3.01 s** | 4.2 s |
+| Unknown outcomes; honest leaders replaced | **169**, all in one scenario; **up to 6** a run | up to 28,000; 9 |
+| Submit to block proof, p99, at 75,000/s for 150 s | 1.4 s | 60,000/s for 30 s |
+| Committed of 180,000/s offered | 96,000/s; 88,000/s with 33 faulty | 41 to 64% of the capacity |
+| Fresh proofs a second through ten mirrors; block proof p99 beside them | 125,000; **1.9 s**, and 0.58 s at the other drivers | 90,000 |
+| Kill of all until the slowest signs | 11 to 18 s in seven runs, **39 s** in one; **51 s** with 600 million receipts † | 27 to 40 s |
+| Merkle updates/s on one core, 80 million records; at least 911,000 | **907,000; 574,000** | 446,000; 443,000 |
+| Combining with 33 invalid shares, ms; at most 42 | 40; **54** | 43; 52 |
+| Rebuilding 40 GB at 610 MB/s, in link times; at most 1.3 | 1.19; 1.23 | 1.25; 1.31 |
+| Bulk transfers/s, JavaScript | 6,100; **4,500** | 7,500; 4,300 |
+| Python | **4,900; 4,000** | 5,900; 4,200 |
+| `transfer-file` | 14,000; 11,000 | 11,500; 11,400 |
+| A portfolio of 5,000 receipts, slowest client, s | 1.3; 1.7 | 1.4; 2.4 |
+| Importing 100,000 rows, s | 7.6; 10.5 | 8.7; 11.8 |
