@@ -189,6 +189,7 @@ impl Governance {
         if ceremony.is_switch_ready {
             if block.height.0.is_multiple_of(CANCELLATION_INTERVAL_BLOCKS)
                 && (ceremony.has_lost_ready_quorum()
+                    || self.is_switch_refused(ceremony, now_ms)
                     || (self.is_switch_cancellable()
                         && self.is_change_approved(&ceremony.committee)))
             {
@@ -210,6 +211,26 @@ impl Governance {
         } else if is_due(self.find_switch_due_ms(ceremony)) {
             self.edit_ceremony().is_switch_ready = true;
         }
+    }
+
+    /// Returns whether the ready switch of `ceremony` is overdue, and a member has lost its key for
+    /// it. Such a member votes for no final block, and gets a share only in another attempt.
+    fn is_switch_refused(&self, ceremony: &CeremonyState, now_ms: u64) -> bool {
+        let timeout_ms = compute_attempt_end_ms(ceremony, self.get_member_deadline_ms())
+            .saturating_sub(ceremony.started_ms);
+        let has_lost_key = |operator| {
+            self.require_member(operator).is_ok()
+                && (ceremony.has_withdrawn(operator) || self.is_key_replaced(ceremony, operator))
+        };
+        self.rules.has_version(ProtocolVersion::V5)
+            && (self.find_switch_due_ms(ceremony))
+                .is_some_and(|due_ms| now_ms >= due_ms.saturating_add(timeout_ms))
+            && ceremony.iterate_unready().any(has_lost_key)
+    }
+
+    fn is_key_replaced(&self, ceremony: &CeremonyState, operator: OperatorId) -> bool {
+        (ceremony.find_encryption_key(operator))
+            .is_some_and(|key| Some(key) != self.find_registered_key(operator))
     }
 
     fn start_ceremony_if_due(&mut self, now_ms: u64) {
@@ -335,11 +356,8 @@ impl Governance {
     /// without an agreement, and the timeout doubles with each attempt. It is short after a withdrawal
     /// if more recipients than can be faulty have replaced their keys, since no quorum is then left.
     fn find_rekeying_due_ms(&self, ceremony: &CeremonyState) -> Option<u64> {
-        let is_key_replaced = |operator| {
-            (ceremony.find_encryption_key(operator))
-                .is_some_and(|key| Some(key) != self.find_registered_key(operator))
-        };
-        let replaced_count = (ceremony.iterate_unready().filter(|id| is_key_replaced(*id))).count();
+        let is_key_replaced = |operator: &OperatorId| self.is_key_replaced(ceremony, *operator);
+        let replaced_count = ceremony.iterate_unready().filter(is_key_replaced).count();
         let timeout_ms = match replaced_count > ceremony.committee.get_fault_limit() {
             true if ceremony.has_lost_ready_quorum() => self.get_member_deadline_ms(),
             _ => (self.rules.parameters.switch_deadline_ms).max(MIN_ATTEMPT_TIMEOUT_MS),

@@ -109,6 +109,60 @@ fn keep_group_key_if_two_of_four_lose_their_keys_before_the_final_block() -> Res
     run_until_all_are_healthy_in_a_later_epoch(&mut cluster)
 }
 
+#[test]
+#[should_panic(expected = "known issue: a reboot without the data volume makes its log distrusted")]
+fn sign_again_after_two_of_four_have_rebooted_without_their_data() {
+    let (scenario, operators) = (build_idle_scenario(0, 4), list_operators(0..4));
+    let mut cluster = Cluster::open(&scenario).unwrap();
+    cluster.run_for(3_000).unwrap();
+    RESTORED.iter().for_each(|id| cluster.stop_operator(*id));
+    let volumes = RESTORED.map(|id| cluster.get_disks(id).copy_files());
+    for id in RESTORED {
+        cluster.get_disks(id).wipe_data();
+        cluster.get_disks(id).lose_witness();
+        cluster.start_operator(id).unwrap();
+    }
+    cluster.run_for(20_000).unwrap();
+    for (id, volume) in RESTORED.into_iter().zip(volumes) {
+        cluster.stop_operator(id);
+        let disks = cluster.get_disks(id);
+        (disks.data, disks.bulk) = (volume.data, volume.bulk);
+        cluster.start_operator(id).unwrap();
+        cluster.accept_secrets(id).unwrap();
+    }
+    if let Err(error) = cluster.run_until_checkpoint(&operators, 60_000) {
+        assert!(error.detail.contains("VoteLogUnconfirmed"), "{error:?}");
+        panic!("known issue: a reboot without the data volume makes its log distrusted");
+    }
+}
+
+#[test]
+fn replace_stopped_member_although_another_has_lost_its_key() -> Result<(), Violation> {
+    let (scenario, [restored, stopped]) = (build_idle_scenario(0, 4), RESTORED);
+    let mut cluster = Cluster::open(&scenario)?;
+    cluster.run_for(3_000)?;
+    let image = cluster.get_disks(restored).copy_files();
+    cluster.stop_operator(stopped);
+    let newcomer = cluster.create_newcomer();
+    cluster.set_filter(move |envelope| match envelope.from == newcomer {
+        true => Delivery::Drop,
+        false => Delivery::Deliver,
+    });
+    cluster.propose_membership(&[newcomer].into(), &[stopped].into());
+    cluster.run_until(120_000, |cluster| {
+        let governance = cluster.get_governance(OBSERVER).unwrap();
+        (governance.get_running_ceremony())
+            .is_some_and(|ceremony| ceremony.reports.contains_key(&restored))
+    })?;
+    restore_secrets(&mut cluster, restored, image)?;
+    cluster.run_until(10_000, |cluster| {
+        check_health(cluster, restored) == Err(Restriction::NoNextShare)
+    })?;
+    cluster.set_filter(|_| Delivery::Deliver);
+    cluster.run_until(300_000, |cluster| cluster.has_switched(OBSERVER))?;
+    cluster.run_until_checkpoint(&[restored, newcomer].into(), 10_000)
+}
+
 /// The ledger, and not the operator's own report, says whether it holds its keys.
 #[test]
 fn pass_no_health_check_from_the_loss_of_a_key_until_a_later_share() -> Result<(), Violation> {

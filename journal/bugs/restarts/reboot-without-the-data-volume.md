@@ -1,0 +1,12 @@
+# A reboot without the data volume still makes its log distrusted
+
+**Finder.** A model that tested [the fix for a start without that volume](start-without-the-data-volume.md).
+
+**Symptom.** Two of four machines reboot and start on the empty mount point, and the others confirm them. With the volume mounted again, both stay at `vote_log_unconfirmed`, and only a restart document ends the halt.
+The same follows such a start directly after `restart apply`. Nothing is lost.
+
+**Cause.** The confirmation raises the witness's last round to the fence, so the intact log is below it. After `apply`, the last vote names no block, and the witness's flag wins.
+
+**Open.** The witness would need the round of the last vote that was really cast, which changes its format and a rule of voting. That was not attempted. The systemd unit waits for the mount.
+
+**Test.** `sign_again_after_two_of_four_have_rebooted_without_their_data` is expected to fail.
