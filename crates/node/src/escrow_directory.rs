@@ -80,11 +80,10 @@ impl EscrowDirectory<'_> {
     }
 }
 
-fn read_public_key(config_file: &Path) -> Option<EscrowPublicKey> {
+fn read_current_config(config_file: &Path) -> Option<Config> {
     (Config::load_file(config_file))
         .inspect_err(|error| tracing::warn!(%error, "keeping the previous escrow_public_key"))
-        .ok()?
-        .escrow_public_key
+        .ok()
 }
 
 /// Returns the escrow of `config`. It follows a change of `escrow_public_key` in the configuration
@@ -98,7 +97,21 @@ pub(crate) fn build_escrow_settings(
     let current_key = Mutex::new(config.escrow_public_key?);
     let open_target = move || -> StorageResult<EscrowTarget> {
         let mut public_key = current_key.lock();
-        *public_key = (config_file.as_deref().and_then(read_public_key)).unwrap_or(*public_key);
+        if let Some(current) = config_file.as_deref().and_then(read_current_config) {
+            if current
+                .escrow_directory
+                .is_some_and(|current| current != path)
+            {
+                let cause = io::Error::other("the setting has changed; restart the operator");
+                let location = path.display().to_string();
+                return Err(StorageError::from_io(
+                    "use escrow_directory",
+                    &location,
+                    cause,
+                ));
+            }
+            *public_key = current.escrow_public_key.unwrap_or(*public_key);
+        }
         let directory = Arc::new(DiskFileSystem::open(&path)?);
         let escrow = EscrowDirectory {
             directory: &*directory,
@@ -161,6 +174,18 @@ mod tests {
         assert!(open_target().unwrap_err().contains("was replaced by 0202"));
         save_config(directory.path(), 2);
         assert_eq!(open_target(), Ok(2));
+    }
+
+    #[test]
+    fn fail_once_the_configuration_names_another_directory() {
+        let (directory, secrets) = (tempfile::tempdir().unwrap(), MemoryFileSystem::new());
+        let mut config = save_config(directory.path(), 1);
+        let open_target = start_escrow(&config, &secrets);
+        config.escrow_directory = Some("other".into());
+        config
+            .save_file(&directory.path().join("config.toml"))
+            .unwrap();
+        assert!(open_target().unwrap_err().contains("restart the operator"));
     }
 
     #[test]

@@ -14,3 +14,6 @@ and a replaced one is refused. `status` and `doctor` fail until the escrow is en
 
 **Tests.** `follow_new_key_and_refuse_a_replaced_one` and `keep_no_key_outside_the_secrets_and_encrypt_only_to_the_newest_key`.
 The finder's script now moves each key offline before the start, as the manual says, because a start would move it into the secrets that the script deletes.
+
+**A changed directory.** A model that tested this fix changed `escrow_directory` together with the key. The node wrote only to the old directory, and `status` passed.
+The escrow job now fails until a restart. `fail_once_the_configuration_names_another_directory` tests that; the tester's script is the evidence from before the fix.
