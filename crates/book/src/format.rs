@@ -5,7 +5,7 @@ use std::str::FromStr;
 use encoding_rs::Encoding;
 use vidalia_types::{CommodityId, TradeUnit};
 
-use crate::{ExpectedTotal, ValueError};
+use crate::{Amount, DecimalSeparator, ValueError};
 
 /// The default refuses a value with two readings, and expects UTF-8 or a byte-order mark.
 #[derive(Clone, Debug, Default)]
@@ -54,16 +54,29 @@ impl FromStr for BushelWeight {
 pub struct TextEncoding(pub(crate) &'static Encoding);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum DecimalSeparator {
-    Point,
-    Comma,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DateOrder {
     DayMonthYear,
     MonthDayYear,
     YearMonthDay,
+}
+
+/// A total from another source, as an argument such as `corn=25401.2kg`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ExpectedTotal {
+    pub(crate) commodity: CommodityId,
+    pub(crate) amount: Amount,
+}
+
+impl FromStr for ExpectedTotal {
+    type Err = ValueError;
+
+    fn from_str(text: &str) -> Result<Self, ValueError> {
+        let (name, amount) = text.split_once('=').ok_or(ValueError::ExpectedTotal)?;
+        Ok(Self {
+            commodity: CommodityId::parse_name(name)?,
+            amount: amount.parse()?,
+        })
+    }
 }
 
 impl FromStr for TextEncoding {
@@ -72,18 +85,6 @@ impl FromStr for TextEncoding {
     fn from_str(label: &str) -> Result<Self, Self::Err> {
         (Encoding::for_label_no_replacement(label.as_bytes()).map(Self))
             .ok_or("expected the name of an encoding, such as windows-1252")
-    }
-}
-
-impl FromStr for DecimalSeparator {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        match text {
-            "point" | "." => Ok(Self::Point),
-            "comma" | "," => Ok(Self::Comma),
-            _ => Err("expected point or comma"),
-        }
     }
 }
 

@@ -33,7 +33,8 @@ pub use date::parse_issue_date;
 pub use entry::{Entry, TermsFields, format_traded_quantity, get_issue_unit, parse_terms};
 pub use error::{RowError, TableError, ValueError};
 pub use export::{ExportWriter, is_export};
-pub use format::{BushelWeight, DateOrder, DecimalSeparator, FileFormat, TextEncoding};
+pub use format::{BushelWeight, DateOrder, ExpectedTotal, FileFormat, TextEncoding};
+pub use number::DecimalSeparator;
 pub use receipt_number::{
     build_number_key, build_similarity_key, compute_number_fingerprint, compute_similarity_hash,
     parse_receipt_number,
@@ -41,5 +42,5 @@ pub use receipt_number::{
 pub use records::Row;
 pub use table::ParsedFile;
 pub use text::{has_text_marker, parse_text};
-pub use totals::{CommodityTotal, ExpectedTotal, Totals, UnitWeight};
+pub use totals::{CommodityTotal, Totals, UnitWeight};
 pub use transfers::{Transfer, parse_transfers};

@@ -1,12 +1,32 @@
 //! Decimal numbers with either separator, thousands groups and exponents.
 
+use std::str::FromStr;
+
 use vidalia_types::TradeUnit;
 
+use self::DecimalSeparator::{Comma, Point};
 use crate::{
-    DecimalSeparator::{self, Comma, Point},
     ValueError,
     text::{is_digits, normalize_keyword},
 };
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DecimalSeparator {
+    Point,
+    Comma,
+}
+
+impl FromStr for DecimalSeparator {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "point" | "." => Ok(Self::Point),
+            "comma" | "," => Ok(Self::Comma),
+            _ => Err("expected point or comma"),
+        }
+    }
+}
 
 /// Reads the quantities of one file. Other cells can cause a refusal, but never select a reading.
 pub(crate) struct NumberParser {

@@ -1,11 +1,11 @@
 //! Exact control totals by commodity.
 
-use std::{collections::BTreeMap, fmt, str::FromStr};
+use std::{collections::BTreeMap, fmt};
 
 use serde::{Serialize, Serializer, ser::SerializeMap};
 use vidalia_types::{CommodityId, Mass, TradeUnit};
 
-use crate::{Amount, FileFormat, ValueError};
+use crate::{ExpectedTotal, FileFormat};
 
 /// Sums by commodity and by the unit in which each amount was written.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -20,13 +20,6 @@ pub struct CommodityTotal {
     pub kg: String,
     /// The sum of the amounts that were written in each unit.
     pub by_unit: BTreeMap<String, String>,
-}
-
-/// A total from another source, as an argument such as `corn=25401.2kg`.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ExpectedTotal {
-    pub(crate) commodity: CommodityId,
-    amount: Amount,
 }
 
 /// The weight that was assumed for a unit, such as a bushel of oats.
@@ -145,17 +138,5 @@ impl fmt::Display for Totals {
             }
         }
         Ok(())
-    }
-}
-
-impl FromStr for ExpectedTotal {
-    type Err = ValueError;
-
-    fn from_str(text: &str) -> Result<Self, ValueError> {
-        let (name, amount) = text.split_once('=').ok_or(ValueError::ExpectedTotal)?;
-        Ok(Self {
-            commodity: CommodityId::parse_name(name)?,
-            amount: amount.parse()?,
-        })
     }
 }

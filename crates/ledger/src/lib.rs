@@ -60,6 +60,7 @@ pub use genesis::{
 };
 pub use ledger::Ledger;
 pub use queries::{MAX_LISTING_LENGTH, SiteUsage, VersionHeight};
+pub use quotas::get_receipt_capacity;
 pub use reader::LedgerReader;
 pub use recent_states::BlockPreference;
 pub use retired::PageSource;
@@ -68,8 +69,8 @@ pub use signer_keys::KeyRole;
 pub use signing_keys::{KEY_HISTORY_BLOCKS, SigningKeys};
 pub use snapshot::{
     ChunkId, ChunkSource, Manifest, PagedManifest, SNAPSHOT_SUFFIX, Section, SnapshotAssembler,
-    SnapshotWriter, TermsRootsPage, decode_governance, discard_snapshots, estimate_snapshot_bytes,
-    read_manifests, read_served_manifests, verify_chunk,
+    SnapshotWriter, TermsRootsPage, decode_governance, discard_snapshot, discard_snapshots,
+    estimate_snapshot_bytes, read_manifests, read_served_manifests, verify_chunk,
 };
-pub use tables::{get_account_capacity, get_receipt_capacity};
+pub use tables::get_account_capacity;
 pub use terms::TERMS_PER_CHUNK;

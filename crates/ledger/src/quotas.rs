@@ -5,15 +5,20 @@
 //! reserved turnovers.
 
 use vidalia_types::{
-    ProtocolVersion, Receipt, ReceiptStatus, Rules, Site, SiteId, limits::MAX_SITES,
+    Parameters, ProtocolVersion, Receipt, ReceiptStatus, Rules, Site, SiteId, limits::MAX_SITES,
 };
 
-use crate::{sites::SiteList, tables::get_receipt_capacity};
+use crate::sites::SiteList;
 
 /// Multiple of its quota that is reserved for each site, from protocol version 4.
 const RESERVED_TURNOVERS: u64 = 10;
 /// Multiple of its quota up to which a site may take receipts that are reserved for nobody.
 const MAX_TURNOVERS: u64 = 100;
+
+/// Returns the bound of the sum of all receipt quotas.
+pub fn get_receipt_capacity(parameters: &Parameters) -> u64 {
+    parameters.receipt_capacity.min(u32::MAX.into())
+}
 
 /// Returns the bound of the number of receipts, retired ones included. A terms index has 32 bits.
 pub(crate) fn get_lifetime_capacity(rules: &Rules) -> u64 {

@@ -9,8 +9,8 @@ use vidalia_types::{
 
 use crate::{
     error::require,
-    quotas::{get_granted_turnovers, get_lifetime_capacity},
-    tables::{Tables, get_account_capacity, get_receipt_capacity},
+    quotas::{get_granted_turnovers, get_lifetime_capacity, get_receipt_capacity},
+    tables::{Tables, get_account_capacity},
 };
 
 impl Tables {

@@ -24,11 +24,6 @@ use crate::{
 /// Fewest receipts that are loaded and indexed on several threads.
 pub(crate) const MIN_PARALLEL_RECEIPTS: usize = 1 << 21;
 
-/// Returns the bound of the sum of all receipt quotas.
-pub fn get_receipt_capacity(parameters: &Parameters) -> u64 {
-    parameters.receipt_capacity.min(u32::MAX.into())
-}
-
 /// Returns the bound of the sum of all account quotas. It leaves ids below `NO_PLEDGEE` for the
 /// warehouses.
 pub fn get_account_capacity(parameters: &Parameters) -> u32 {

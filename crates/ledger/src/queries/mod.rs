@@ -20,7 +20,9 @@ pub(crate) use recent_changes::RecentChanges;
 pub use recent_changes::VersionHeight;
 pub(crate) use site_index::SiteIndex;
 pub use site_usage::SiteUsage;
-use vidalia_types::{AccountId, Height, Receipt, ReceiptId, SiteId, queries::SiteQuota};
+use vidalia_types::{
+    AccountId, Height, LockedPledges, Receipt, ReceiptId, SiteId, queries::SiteQuota,
+};
 
 use crate::{
     LedgerError, LedgerReader, LedgerResult, error::require, quotas::compute_lifetime_limit,
@@ -167,6 +169,16 @@ impl LedgerReader {
         }
         ids.truncate(count);
         Ok(ids)
+    }
+
+    /// Returns the pledges that `account` had locked after the block at `height`, by ascending deal
+    /// id. It is `None` unless this ledger has executed that block, and recently enough.
+    pub fn list_pledge_locks(
+        &self,
+        account: AccountId,
+        height: Height,
+    ) -> Option<Vec<LockedPledges>> {
+        self.shared.pledge_locks.read().list_locks(account, height)
     }
 
     /// Returns up to `limit` receipts of `site`, in order of id from `first`.

@@ -4,8 +4,6 @@ use std::collections::{BTreeMap, VecDeque};
 
 use vidalia_types::{AccountId, Block, DealId, DealRecord, Height, LockedPledges, PledgeLock};
 
-use crate::LedgerReader;
-
 /// Time for which an ended lock is kept. It exceeds the age of the oldest state with proofs.
 const RETENTION_MS: u64 = 100_000;
 /// Memory of the ended locks, beyond which the oldest are dropped earlier.
@@ -99,23 +97,18 @@ impl LockLog {
             self.first_height = end_height;
         }
     }
-}
 
-impl LedgerReader {
-    /// Returns the pledges that `account` had locked after the block at `height`, by ascending deal
-    /// id. It is `None` unless this ledger has executed that block, and recently enough.
-    pub fn list_pledge_locks(
+    pub(super) fn list_locks(
         &self,
         account: AccountId,
         height: Height,
     ) -> Option<Vec<LockedPledges>> {
-        let log = self.shared.pledge_locks.read();
-        (log.first_height..=log.last_height)
+        (self.first_height..=self.last_height)
             .contains(&height)
             .then_some(())?;
         let range =
             (account, DealId([0; 32]), Height(0))..=(account, DealId([u8::MAX; 32]), height);
-        let locks = (log.locks.range(range)).filter(|((.., start), (_, end))| {
+        let locks = (self.locks.range(range)).filter(|((.., start), (_, end))| {
             *start <= height && end.is_none_or(|end| height < end)
         });
         Some(Vec::from_iter(

@@ -56,7 +56,8 @@ pub(super) fn publish_snapshot(
     remove_files(data, DISCARDED_SUFFIX, |other| other <= height.0)
 }
 
-pub(super) fn discard_snapshot(data: &dyn FileSystem, height: u64) -> StorageResult<()> {
+/// Durably prevents the snapshot at `height` from loading.
+pub fn discard_snapshot(data: &dyn FileSystem, height: u64) -> StorageResult<()> {
     let name = format_name(height, SNAPSHOT_SUFFIX);
     data.rename_file(&name, &format_name(height, DISCARDED_SUFFIX))?;
     data.sync_directory()

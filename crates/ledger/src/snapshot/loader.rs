@@ -21,11 +21,12 @@ use crate::{
     Ledger, LedgerContext, LedgerError, LedgerResult,
     error::check_snapshot_part,
     ledger::Origin,
+    quotas::get_receipt_capacity,
     records::{AccountRecord, ResultRecord},
     retired::{LoadedChunk, Receipts, load_receipts, place_chunk},
     state::{GovernanceTree, StateParts, SystemState},
     system_table::SystemTable,
-    tables::{MIN_PARALLEL_RECEIPTS, Tables, get_account_capacity, get_receipt_capacity},
+    tables::{MIN_PARALLEL_RECEIPTS, Tables, get_account_capacity},
     terms::{TERMS_GROUP_LEVEL, open_terms_tree},
     window::{MIN_PARALLEL_RESULTS, ResultTree, ResultWindow, is_in_window},
 };

@@ -20,7 +20,7 @@ mod writer;
 
 pub use assembler::SnapshotAssembler;
 pub use chunk::{ChunkId, Section, decode_governance, estimate_snapshot_bytes, verify_chunk};
-pub use directory::{SNAPSHOT_SUFFIX, discard_snapshots};
+pub use directory::{SNAPSHOT_SUFFIX, discard_snapshot, discard_snapshots};
 pub use manifest::Manifest;
 pub use paged_manifest::{PagedManifest, TermsRootsPage};
 pub use source::{ChunkSource, read_manifests, read_served_manifests};

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use vidalia_consensus::VotedBlock;
-use vidalia_ledger::{Ledger, LedgerContext, read_manifests};
+use vidalia_ledger::{Ledger, LedgerContext, discard_snapshot, read_manifests};
 use vidalia_storage::{LogReader, Recovered, StorageError, StorageResult, ignore_corruption};
 use vidalia_types::{
     Batch, Block, BlockHash, ByteString, Height, ParsedBatch, Period, QuorumCertificate,
-    RegistryId, Round, decode, encode,
+    RegistryId, RestartDocument, Round, decode, encode,
     limits::{MAX_BACKLOG_PERIODS, MAX_EXPIRY_MS},
 };
 
@@ -32,6 +32,21 @@ fn build_loss_error(height: Height) -> StorageError {
         "the log",
         format_args!("it has lost the block at height {height}"),
     )
+}
+
+/// Discards the snapshots of the blocks that `document` abandons. One that does not load now, and so
+/// is no part of the `LocalChain`, would load once a rebuild has repaired its terms.
+pub(super) fn discard_abandoned_snapshots(
+    context: &LedgerContext,
+    document: &RestartDocument,
+) -> RestartResult<()> {
+    for manifest in read_manifests(context)? {
+        let block = BlockSummary::from(&manifest.position);
+        if block.height > document.base_height && block.get_restart_id() < document.get_id() {
+            discard_snapshot(&*context.data, block.height.0)?;
+        }
+    }
+    Ok(())
 }
 
 impl LocalChain {

@@ -17,7 +17,7 @@ use super::{
     endorsement::{combine_endorsements, sign_endorsement},
     error::{RestartError, RestartResult},
     files::{Endorsement, OperatorReport, RestartFile, UNKNOWN_HEIGHT},
-    local_chain::LocalChain,
+    local_chain::{LocalChain, discard_abandoned_snapshots},
     record::write_restart_record,
 };
 use crate::{
@@ -389,6 +389,7 @@ impl StoppedOperator {
         } else if height >= document.base_height && !was_logged {
             return Err(RestartError::AbandonedBlock { height });
         }
+        discard_abandoned_snapshots(&self.context, document)?;
         // No vote follows a restart until the signed block does, so the operator has cast none.
         let is_first_time = self.signed_block_file.get_block().get_restart_id() < id;
         if is_first_time {

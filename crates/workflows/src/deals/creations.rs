@@ -7,7 +7,7 @@ use serde::Serialize;
 use vidalia_client::{Client, RequestLookup};
 use vidalia_types::{AccountId, Deal, Leg, ReceiptId, compute_request_id, encode};
 
-use super::{file::DealFile, review::Signers};
+use super::{file::DealFile, signers::Signers};
 
 /// The first receipt and the first account that a request has created, if they are known.
 type FirstIds = (Option<ReceiptId>, Option<AccountId>);

@@ -8,6 +8,7 @@ mod ending;
 mod explanation;
 mod file;
 mod review;
+mod signers;
 mod signing;
 mod site_rules;
 #[cfg(test)]

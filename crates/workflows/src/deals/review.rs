@@ -9,9 +9,8 @@ use futures_util::future::try_join_all;
 use serde::Serialize;
 use vidalia_client::{Client, DealHistory, ProofTarget, RequestLookup};
 use vidalia_types::{
-    AccountId, Appointment, Authority, Consent, Deal, DealId, DealLock, DealRecord, DealState,
-    Extension, Leg, Mass, Operation, Outcome, Period, PublicKey, Receipt, ReceiptId, StateSummary,
-    SystemKey, SystemRecord,
+    AccountId, Consent, Deal, DealId, DealLock, DealRecord, DealState, Extension, Leg, Mass,
+    Operation, Outcome, Period, Receipt, ReceiptId, StateSummary, SystemKey, SystemRecord,
 };
 use vidalia_verify::Holding;
 
@@ -21,6 +20,7 @@ use super::{
     effects::{Effect, compute_effects},
     explanation::{Obstacle, describe_operation},
     file::DealFile,
+    signers::Signers,
     site_rules::find_site_rejection,
 };
 use crate::error::Result;
@@ -81,34 +81,6 @@ pub struct Party {
     pub checksummed_account: String,
     pub gives: Vec<Effect>,
     pub gets: Vec<Effect>,
-}
-
-/// The keys that can sign for an account.
-#[derive(Debug)]
-pub(super) struct Signers {
-    pub(super) key: PublicKey,
-    pub(super) authority: Authority,
-    /// Present if the deal has acts, and the account is the registrar.
-    appointment: Option<Appointment>,
-}
-
-impl Signers {
-    /// Returns the approvals that `key` needs for `leg` at `now_ms`, or `None` if it may not sign it.
-    pub(super) fn get_approvals(&self, key: &PublicKey, leg: &Leg, now_ms: u64) -> Option<usize> {
-        let min_approvals = match &self.appointment {
-            Some(appointment) if appointment.keys.contains(key) => appointment.approvals,
-            _ if leg.has_acts() => return None,
-            _ if *key == self.key => return Some(1),
-            _ => 1,
-        };
-        let state =
-            (self.authority.find_delegate(key)).filter(|state| !state.is_expired(now_ms))?;
-        let is_permitted = state
-            .delegate
-            .find_forbidden_operation(&leg.operations)
-            .is_none();
-        is_permitted.then_some(state.delegate.approvals.max(min_approvals).into())
-    }
 }
 
 #[derive(Debug, Serialize)]

@@ -84,7 +84,20 @@ async fn fetch_sites(
                 let proof = client.fetch_account_proof(account, target).await?;
                 client.find_warehouse_site(&proof).await?
             }
-            _ => None,
+            Some(
+                Operation::Transfer { .. }
+                | Operation::Pledge { .. }
+                | Operation::Release { .. }
+                | Operation::Enforce { .. }
+                | Operation::Split { .. }
+                | Operation::Cancel { .. }
+                | Operation::Issue(_)
+                | Operation::OpenAccount { .. }
+                | Operation::RotateKey { .. }
+                | Operation::Governance(_)
+                | Operation::After(_),
+            )
+            | None => None,
         };
         sites.extend(proof.map(|proof| (proof.leaf.id, proof.leaf)));
     }
@@ -128,7 +141,17 @@ pub(super) async fn find_site_rejection(
             }
             Ok(())
         }
-        _ => Ok(()),
+        Some(
+            Operation::Transfer { .. }
+            | Operation::Pledge { .. }
+            | Operation::Release { .. }
+            | Operation::Enforce { .. }
+            | Operation::Split { .. }
+            | Operation::RotateKey { .. }
+            | Operation::Governance(_)
+            | Operation::After(_),
+        )
+        | None => Ok(()),
     };
     Ok((deal.iterate_steps()).find_map(|step| Some((step.index, apply_step(step).err()?))))
 }

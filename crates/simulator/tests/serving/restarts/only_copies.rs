@@ -62,6 +62,31 @@ fn keep_newest_snapshots_of_an_operator_whose_terms_older_backups_repair() -> Re
     check_transfer(&mut cluster)
 }
 
+#[test]
+fn load_no_snapshot_of_lost_blocks_once_a_rebuild_has_repaired_its_terms() -> Result<(), Violation>
+{
+    let (scenario, restored) = (build_pruning_scenario(), list_operators(1..4));
+    let mut cluster = Cluster::open(&scenario)?;
+    let backups = prune_transfer_after_backups(&mut cluster)?;
+    cluster.stop_operator(OBSERVER);
+    restore_disks(&mut cluster, &restored, backups);
+    flip_terms_bit(&mut cluster, OBSERVER);
+    for directory in cluster.get_disks(OBSERVER).iterate_all() {
+        for name in directory.list_files_with_prefix("log-").unwrap() {
+            directory.remove_file(&name).unwrap();
+        }
+    }
+    start_operators(&mut cluster, &restored)?;
+    cluster.run_until_halted(&restored)?;
+    stop_operators(&mut cluster, &restored);
+    let (file, endorsements) = cluster.restart_registry(&restored)?;
+    (cluster.open_stopped_operator(OBSERVER)?).apply_document(&file, &endorsements)?;
+    start_operators(&mut cluster, &list_operators(0..4))?;
+    run_until_signing(&mut cluster, &list_operators(0..4))?;
+    assert_eq!(get_receipt_version(&cluster, OBSERVER, 1), 0);
+    Ok(())
+}
+
 /// Runs `end_epoch` right after a snapshot, and restores the backups before the next one.
 fn check_snapshot_of_earlier_epoch(
     end_epoch: impl Fn(&mut Cluster) -> Result<(), Violation>,
