@@ -56,29 +56,38 @@ fn sign_on_time_with_half_of_the_cpu_time_that_the_load_needs() {
     }
 }
 
-fn check_overload_with_half_of_the_cpu_time(seeds: Range<u64>) {
-    for seed in seeds {
-        for name in ["overload-frozen", "overload"] {
+/// Returns the longest lag of each overload case of each of `seeds`.
+fn iterate_lags_with_half_of_the_cpu_time(seeds: Range<u64>) -> impl Iterator<Item = u64> {
+    seeds.flat_map(|seed| {
+        ["overload-frozen", "overload"].map(|name| {
             let report = run_case(name, 7, |test| {
                 (test.seed, test.hardware.cpu_millicores) = (seed, 300)
             });
-            assert!(
-                report.compute_max_lag_ms(..) <= MAX_CHECKPOINT_LAG_MS,
-                "known issue: a sudden overload makes a period late: {report}"
-            );
-        }
-    }
+            report.compute_max_lag_ms(..)
+        })
+    })
 }
 
+/// Bounds the known issue of the next test, which makes about 1 run in 250 late. Any change of the
+/// order of events moves those runs to other seeds.
 #[test]
-fn sign_on_time_in_ten_seeds_with_half_of_the_cpu_time() {
-    check_overload_with_half_of_the_cpu_time(43..53);
+fn limit_late_periods_in_thirty_seeds_with_half_of_the_cpu_time() {
+    let lags_ms = iterate_lags_with_half_of_the_cpu_time(43..73);
+    let late_lags_ms = Vec::from_iter(lags_ms.filter(|lag_ms| *lag_ms > MAX_CHECKPOINT_LAG_MS));
+    assert!(late_lags_ms.len() <= 1, "{late_lags_ms:?}");
+    let is_bounded = |lag_ms: &u64| *lag_ms <= MAX_CHECKPOINT_LAG_MS + 100;
+    assert!(late_lags_ms.iter().all(is_bounded), "{late_lags_ms:?}");
 }
 
 #[test]
 #[should_panic(expected = "known issue: a sudden overload makes a period late")]
 fn sign_on_time_in_every_seed_with_half_of_the_cpu_time() {
-    check_overload_with_half_of_the_cpu_time(0..400);
+    for lag_ms in iterate_lags_with_half_of_the_cpu_time(0..400) {
+        assert!(
+            lag_ms <= MAX_CHECKPOINT_LAG_MS,
+            "known issue: a sudden overload makes a period late: a lag of {lag_ms} ms"
+        );
+    }
 }
 
 #[test]
