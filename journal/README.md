@@ -108,6 +108,7 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [The baseline](measurements/baseline.md)
 - [The capacity estimate of `doctor`](measurements/capacity-estimate.md)
 - [Check of the fixes to release 0.1.0](measurements/check-of-fixes.md)
+- [Checks of the fixes after 0.3.0](measurements/checks-after-0.3.0.md)
 - [Checks of protocol version 4](measurements/checks-of-protocol-version-4.md)
 - [Throughput of one client process](measurements/client-throughput.md)
 - [Release 0.3.0 on 100 machines](measurements/cluster-0.3.0.md)
@@ -456,6 +457,7 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [Hung reads of history blocked the writes of secrets](bugs/membership/hung-history-keeps-old-share.md)
 - [A newcomer that lagged at the switch could not vote](bugs/membership/lagging-newcomer-loses-its-fence.md)
 - [An approval just after the activation failed](bugs/membership/late-activation-approval.md)
+- [A member without its key of a ceremony stalled the replacement of another](bugs/membership/lost-key-stalls-a-replacement.md)
 - [Newcomers that were lost after a ready switch blocked every later resharing](bugs/membership/lost-newcomers-block-governance.md)
 - [A lost share waited an hour for an absent newcomer](bugs/membership/lost-share-waits-for-newcomer.md)
 - [A member without a record of a removed operator refuses it](bugs/membership/members-forget-removed-operator.md)
@@ -512,6 +514,7 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [An earlier restart document halted the members during a later change](bugs/restarts/past-restart-halts-later-change.md)
 - [A restart that the previous release had applied looked like restored secrets](bugs/restarts/previous-release-restart-is-copied.md)
 - [An intact operator joined a fork whose first blocks were pruned](bugs/restarts/pruned-fork.md)
+- [A reboot without the data volume still makes its log distrusted](bugs/restarts/reboot-without-the-data-volume.md)
 - [A rebuild deleted the only snapshots with acknowledged transfers](bugs/restarts/rebuild-deletes-newest-snapshots.md)
 - [After a switch, a wiped member installed a snapshot that was declared lost](bugs/restarts/rebuild-installs-lost-snapshot.md)
 - [Data of lost blocks was still served after a restart](bugs/restarts/remains-of-lost-blocks.md)
@@ -538,6 +541,7 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [A recipient that rolls back hides its erased share](bugs/restarts/rollback-retracts-no-report.md)
 - [A slow clock confirms a lost snapshot](bugs/restarts/slow-clock-confirms-lost-snapshot.md)
 - [An operator that started 1 to 2 s ahead kept its time](bugs/restarts/small-clock-lead-at-start.md)
+- [A snapshot of lost blocks survived a restart and a rebuild](bugs/restarts/snapshot-of-lost-blocks-survives-a-rebuild.md)
 - [A resharing during a rollback hid a later restore](bugs/restarts/stale-last-write-hides-restore.md)
 - [One start without the data volume made an intact vote log distrusted](bugs/restarts/start-without-the-data-volume.md)
 - [A recorded conflict halts a quorum that has returned](bugs/restarts/stored-conflict-halts-own-chain.md)

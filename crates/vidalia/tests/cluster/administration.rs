@@ -225,6 +225,6 @@ async fn export_version_proposals_disk_and_memory() {
     ];
     let url = cluster.registry.operators[0].admin_url.as_ref().unwrap();
     let [version, proposal_count, free_bytes, resident_bytes] = fetch_metrics(url, names).await;
-    assert_eq!((version, proposal_count), (4, 1));
+    assert_eq!((version, proposal_count), (5, 1));
     assert!(free_bytes > 0 && (1 << 20..1 << 32).contains(&resident_bytes));
 }

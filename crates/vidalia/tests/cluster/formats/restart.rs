@@ -46,6 +46,18 @@ fn write_and_read_restart_files() {
 }
 
 #[test]
+fn draft_document_from_a_report_of_release_0_3_0() {
+    let (workspace, _) = copy_halted_registry();
+    let report = get_fixture_path("restart-0.3.0").join("report.json");
+    fs::copy(report, workspace.get_path("report.json")).unwrap();
+    workspace.check_command("restart draft report.json --output document.json", 0);
+    assert_eq!(
+        fs::read(workspace.get_path("document.json")).unwrap(),
+        fs::read(get_fixture_path("restart").join("document.json")).unwrap()
+    );
+}
+
+#[test]
 fn keep_endorsement_and_apply_document_of_release_0_2_0() {
     let (workspace, secrets) = copy_halted_registry();
     let get_old_path = |name: &str| get_fixture_path("restart-0.2.0").join(name);

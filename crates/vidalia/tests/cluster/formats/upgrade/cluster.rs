@@ -123,7 +123,11 @@ impl UpgradedCluster {
             let actual = fetch_json(format!("checkpoints/{}", checkpoint.period)).await;
             assert_eq!(actual, json!(checkpoint));
         }
-        let page = fetch_json(format!("changes?limit={}", expected.changes.len())).await;
+        let mut page = fetch_json(format!("changes?limit={}", expected.changes.len())).await;
+        // No release has this field.
+        for change in page["changes"].as_array_mut().unwrap() {
+            change.as_object_mut().unwrap().remove("cosigners");
+        }
         let has_field = |name| (expected.changes.iter()).any(|change| change.get(name).is_some());
         let actual_changes = match has_field("site") {
             true if has_field("key") => page["changes"].clone(),
