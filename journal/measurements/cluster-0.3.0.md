@@ -116,3 +116,13 @@ The manual's figures of 0.3.0, with those of 0.2.0. The last rows are [of the co
 | `transfer-file` | 14,000; 11,000 | 11,500; 11,400 |
 | A portfolio of 5,000 receipts, slowest client, s | 1.3; 1.7 | 1.4; 2.4 |
 | Importing 100,000 rows, s | 7.6; 10.5 | 8.7; 11.8 |
+
+For ten harvests, with 0.2.0 in parentheses and `*` for extrapolations:
+
+| Receipts ever issued | 8 million | 80 million | 800 million |
+|---|---|---|---|
+| Ledger in memory, GiB | 1.2 (1.2) | 4.3 (4.3) | 6.7 (37*) |
+| [QMDB](../decisions/ten-harvests.md#figures-with-interleaved-hashing) in memory; in files, GiB; one run | 0.9; 1.7 | 2.2; 17 | 15*; 173* |
+| [Executing a transfer](../measurements/figures-0.3.0.md#components), us | 1.7 (2.6) | 2.6 (3.9) | 2.4 |
+| Loading a snapshot, s | 1.2 (1.7) | 5.2 (9.3) | 8.7 (90*) |
+| [Restart](../decisions/restart.md#at-800-million-receipts) with 11 million logged transfers, until consensus starts, s | | 8.0 (12.5) | 12.0 |
