@@ -11,7 +11,7 @@ That exceeds the fault limit, but the result was the permanent loss of the group
 |---|---|
 | Only fail `status` | Needed, and not enough: two machines can fail together. |
 | Take a newly registered key for a withdrawal | Honest operators register keys during a ceremony for other reasons, and keep the old ones. |
-| Let the operator refuse the final block and the handover | Chosen. A quorum for the switch then consists of members that can decrypt, and newcomers that have reported. To the other members it is a crash, so no safety rule changes. Alone it leaves a ready refresh for ever, and leaders are replaced for it. |
+| Let the operator refuse the final block and the handover | Chosen. In a refresh, a quorum for the switch then consists of members that can decrypt. It does not protect a change of members (see Limits). To the other members it is a crash, so no safety rule changes. Alone it leaves a ready refresh for ever, and leaders are replaced for it. |
 | **That, and `WithdrawReport`** | Chosen from protocol version 5. |
 
 ## Rules
@@ -30,6 +30,10 @@ rule that crates/consensus/tests/model/cancellation.rs checks for a change of me
 A failing escrow or archive does not fail `/readyz`, because a load balancer would then remove an operator that serves.
 
 ## Limits
+
+In a change of members, those that leave count toward the quorum for the final block, and a newcomer has no vote to withhold. If over a third of the next committee lose their keys after their reports,
+and no withdrawal cancels the switch in time, the old shares are erased and the group key is lost without an escrow. This is open:
+`keep_group_key_if_two_of_four_next_members_lose_their_keys_before_the_final_block` is expected to fail.
 
 If over a third lose their keys between their votes for the final block and the handover, the registry halts with the old shares intact. It then needs `escrow restore`, or a restart that abandons that block.
 Under protocol version 4 a refresh that no quorum can decrypt stays pending, with frequent changes of the leader, until version 5 is active.

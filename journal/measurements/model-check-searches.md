@@ -9,7 +9,7 @@ production rules of `vidalia_consensus::safety`. Six searches cover up to 3 view
 2 power losses, a lost disk, an epoch switch and a newcomer, in 1.7 million states. The invariants are agreement,
 one certificate per round, and that no operator contradicts a vote that it sent. 13 mutations of the
 rules are refuted. Another search, with one mutation, shows that honest operators which restore only their logs keep every signed block.
-Six more cover reboots and the witness.
+Seven more cover reboots and the witness.
 The journal has the bounds of each search.
 Six more searches cover restart documents, in 3.2 million states with 9 mutations.
 They also check that the honest administrators can resume.
@@ -26,9 +26,10 @@ stay in flight for ever, and a restore returns to the first start. No commits ma
 |---|---|---|---|
 | One proposal's votes stay in flight | 4 | 2 | 63,215 |
 | Confirmed operators confirm others | 5 | 3 | 110,400 |
+| A start without the data volume, then with it or an older log | 4 | 2 | 7,320 |
 | A restart document | 2 | 3 | 11,775 |
 | A document and final blocks | 2 | 2 | 30,920 |
 | Restores to the previous epoch, whose other members still answer | 4 | 2 | 44,596 |
 | A Byzantine member, and a reboot without a restore | 4 | 1 | 46,427 |
 
-Each has two views, and delivers the two answers of a confirmation in one step. Eleven weakenings of the rules are refuted, and so is a restore beside a Byzantine member.
+Each has two views, and delivers the two answers of a confirmation in one step. Twelve weakenings of the rules are refuted, and so is a restore beside a Byzantine member.

@@ -26,4 +26,6 @@ pub use serving_state::{
     Capability, Restriction, ServingConditions, ServingState, is_block_recent,
 };
 pub use signed_block::SignedBlock;
-pub use witness::{WitnessAnswer, select_vote_state};
+pub use witness::{
+    WitnessAnswer, build_lost_vote_state, is_vote_log_unwitnessed, select_vote_state,
+};

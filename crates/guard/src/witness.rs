@@ -77,6 +77,22 @@ pub fn select_vote_state(
     Some(state)
 }
 
+/// Returns the vote state of an operator that has neither a logged nor a witnessed one.
+pub fn build_lost_vote_state() -> SafetyState {
+    SafetyState {
+        is_vote_log_incomplete: true,
+        ..SafetyState::default()
+    }
+}
+
+/// Returns whether `selected` is from a log that the `witnessed` state cannot tell from an older
+/// copy, because it has no round. A confirmation of that witness does not cover such a log.
+pub fn is_vote_log_unwitnessed(selected: &SafetyState, witnessed: &SafetyState) -> bool {
+    witnessed.is_vote_log_incomplete
+        && witnessed.last_vote.round == Round::default()
+        && !selected.is_vote_log_incomplete
+}
+
 /// Inputs.
 impl ChainGuard {
     /// Records that the process has started without a confirmed witness.
@@ -248,10 +264,7 @@ mod tests {
             state
         };
         let witnessed = select_vote_state(None, Some(last)).unwrap();
-        let after_reboot = SafetyState {
-            is_vote_log_incomplete: true,
-            ..SafetyState::default()
-        };
+        let after_reboot = build_lost_vote_state();
         for (logged, witnessed, expected) in [
             (last, witnessed, last),
             (last, enter_view(witnessed), enter_view(last)),

@@ -436,7 +436,7 @@ fn open_host(
     let keys = OperatorSecrets::load(&*secrets)?;
     let committee_file = CommitteeFile::open(secrets.clone(), registry_id)?;
     let (signed_block_file, record) = reconcile_witness(&secrets, &witness, registry_id)?;
-    let restart_record = record.restart_document.clone();
+    let restart_record = record.restart_document;
     let source = entropy.split_source();
     let ceremony = Ceremony::open(genesis.clone(), operator, secrets.clone(), source)?;
     let (log, recovered) = BlockLog::open(data.clone(), bulk.clone(), registry_id)?;
@@ -446,9 +446,11 @@ fn open_host(
         bulk,
     };
     let endorsed = restart_record.as_ref().map(Into::into);
+    let reader = log.get_reader();
+    let (log, record) = LogWriter::open(log, &recovered, witness)?;
     let host = Host {
         server: PeerServer::new(
-            log.get_reader(),
+            reader.clone(),
             SyncServer::new(context.clone()),
             settings.limits.catch_up,
             genesis.operators.len(),
@@ -463,8 +465,8 @@ fn open_host(
             identity_key: keys.identity_key,
             vote_key: keys.vote_key,
         }),
-        frontend: Frontend::new(registry_id, log.get_reader(), entropy.draw_seed()),
-        log: LogWriter::open(log, &recovered, witness)?,
+        frontend: Frontend::new(registry_id, reader, entropy.draw_seed()),
+        log,
         block_signatures: SignatureWriter::open(&*context.data, context.bulk.clone())?,
         rng: ChaCha12Rng::from_seed(entropy.draw_seed()),
         probe: AncestryProbe::new(operator, scheme, entropy.draw_seed()),

@@ -33,6 +33,8 @@ enum Mutation {
     ConfirmWhilePending,
     /// A confirmation by a final block lasts into the next epoch.
     ConfirmByFinalBlock,
+    /// A confirmation from a start without the data volume covers any later log.
+    ConfirmUnwitnessedLog,
     /// Operators are restored beside a Byzantine member.
     ExceedFaultLimit,
     /// No error: the search ends at `Violation::ChainOfConfirmations`.
@@ -51,6 +53,8 @@ struct Model {
     has_signatures: bool,
     has_document: bool,
     has_final_blocks: bool,
+    /// Each fault is a start without the data volume, and one with it or with an older copy.
+    has_missing_volumes: bool,
     /// Starts in epoch 1, with 2 certificates. A restore returns to epoch 0.
     starts_after_handover: bool,
     mutation: Option<Mutation>,
@@ -65,8 +69,14 @@ const VOTES: Model = Model {
     has_signatures: false,
     has_document: false,
     has_final_blocks: false,
+    has_missing_volumes: false,
     starts_after_handover: false,
     mutation: None,
+};
+const VOLUMES: Model = Model {
+    has_votes_in_flight: false,
+    has_missing_volumes: true,
+    ..VOTES
 };
 const CHAINS: Model = Model {
     certificate_count: 5,
@@ -155,6 +165,16 @@ fn refute_mutations(model: Model, expected: Violation, mutations: &[Mutation]) {
 #[test]
 fn check_restores_with_votes_in_flight() {
     check_model(VOTES);
+}
+
+#[test]
+fn check_starts_without_the_data_volume() {
+    check_model(VOLUMES);
+    refute_mutations(
+        VOLUMES,
+        Violation::ConflictingCommits,
+        &[Mutation::ConfirmUnwitnessedLog],
+    );
 }
 
 #[test]

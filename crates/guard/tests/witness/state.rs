@@ -74,7 +74,7 @@ pub struct Operator {
     pub is_byzantine: bool,
     pub guard: ChainGuard,
     pub votes: Votes,
-    /// What a late witness holds: the vote state before the last vote.
+    /// What a late witness or an older copy of the log holds: the vote state before the last vote.
     pub previous_votes: Votes,
     /// The remaining fields record what has left the operator, which no restore takes back.
     pub share_bitmap: u8,

@@ -1,8 +1,11 @@
 //! The steps of the model. Every decision of an operator is one of `ChainGuard` or `safety`.
 
 use vidalia_consensus::safety::{self, MAX_OPENING_INDEX};
-use vidalia_guard::{Capability, SignedBlock, WitnessAnswer, select_vote_state};
-use vidalia_types::{Epoch, OperatorId, Round, SafetyState, View};
+use vidalia_guard::{
+    Capability, SignedBlock, WitnessAnswer, build_lost_vote_state, is_vote_log_unwitnessed,
+    select_vote_state,
+};
+use vidalia_types::{BlockHash, Epoch, OperatorId, Round, SafetyState, View};
 
 use crate::{Model, Mutation, state::*};
 
@@ -10,14 +13,33 @@ use crate::{Model, Mutation, state::*};
 #[expect(dead_code)]
 #[derive(Debug)]
 pub enum Step {
-    Vote { block: Block, voter_bitmap: u8 },
-    VoteLate { absent: usize },
-    Sign { operator: usize, block: usize },
+    Vote {
+        block: Block,
+        voter_bitmap: u8,
+    },
+    VoteLate {
+        absent: usize,
+    },
+    Sign {
+        operator: usize,
+        block: usize,
+    },
     Endorse(usize),
     EnterEpoch(usize),
     Restore(usize),
-    Reboot { operator: usize, is_restored: bool },
-    Answer { asker: usize, members: [usize; 2] },
+    Reboot {
+        operator: usize,
+        is_restored: bool,
+    },
+    ReturnVolume {
+        operator: usize,
+        has_rebooted: bool,
+        logged: Votes,
+    },
+    Answer {
+        asker: usize,
+        members: [usize; 2],
+    },
 }
 
 /// Stands for `f + 1` members of epoch 0 that are not in the next committee.
@@ -62,7 +84,7 @@ impl Model {
         for index in voters {
             let operator = &mut next.operators[index];
             let previous = std::mem::replace(&mut operator.votes, votes[index]?);
-            if self.has_mutation(Mutation::LateWitnessWrite) {
+            if self.has_missing_volumes || self.has_mutation(Mutation::LateWitnessWrite) {
                 operator.previous_votes = previous;
             }
         }
@@ -265,6 +287,49 @@ impl Model {
         ));
     }
 
+    /// The operator starts without its volume, and after a reboot its administrator confirms it. It
+    /// then starts with the current log or the one before its last vote. A log that stays incomplete
+    /// ends its votes, which adds no behavior.
+    fn list_volume_faults(&self, state: &State, index: usize, successors: &mut Successors) {
+        let operator = &state.operators[index];
+        let build_state = |votes: Votes| {
+            let mut safety = SafetyState::from(votes);
+            safety.last_vote.block_hash = BlockHash([u8::from(votes != Votes::default()); 32]);
+            safety
+        };
+        for has_rebooted in [false, true] {
+            let witnessed = (!has_rebooted).then(|| build_state(operator.votes));
+            let witnessed =
+                select_vote_state(None, witnessed).unwrap_or_else(build_lost_vote_state);
+            for logged in [operator.votes, operator.previous_votes] {
+                let selected = select_vote_state(Some(build_state(logged)), Some(witnessed));
+                let Some(selected) = selected.filter(|safety| !safety.is_vote_log_incomplete)
+                else {
+                    continue;
+                };
+                let mut next = state.clone();
+                next.fault_count += 1;
+                let restarted = &mut next.operators[index];
+                restarted.votes = selected.into();
+                if has_rebooted {
+                    restarted.guard.accept_secrets();
+                }
+                if is_vote_log_unwitnessed(&selected, &witnessed)
+                    && !self.has_mutation(Mutation::ConfirmUnwitnessedLog)
+                {
+                    restarted.guard.record_missing_witness();
+                    (restarted.guard).start_witness_poll(&build_committee(selected.epoch));
+                }
+                let step = Step::ReturnVolume {
+                    operator: index,
+                    has_rebooted,
+                    logged,
+                };
+                successors.push((step, next));
+            }
+        }
+    }
+
     /// Returns the signed block with which `member` confirms `asker`.
     fn find_confirmation(&self, asker: &Operator, member: &Operator) -> Option<SignedBlock> {
         let (signed, own) = (
@@ -389,7 +454,9 @@ impl Model {
             }
             let next = self.try_endorse(state, index);
             successors.extend(next.map(|next| (Step::Endorse(index), next)));
-            if state.fault_count < self.fault_count {
+            if state.fault_count < self.fault_count && self.has_missing_volumes {
+                self.list_volume_faults(state, index, &mut successors);
+            } else if state.fault_count < self.fault_count {
                 self.list_faults(state, index, &mut successors);
             }
             if !operator.guard.is_confirmed() {

@@ -29,6 +29,16 @@ fn restore_secrets(cluster: &mut Cluster, id: OperatorId, image: Disks) -> Resul
     cluster.start_operator(id)
 }
 
+fn drop_final_proposal(envelope: &Envelope) -> Delivery {
+    match envelope.message {
+        Message::Consensus(message) => match &message.body {
+            Body::Proposal(proposal) if proposal.block.is_final => Delivery::Drop,
+            _ => Delivery::Deliver,
+        },
+        _ => Delivery::Deliver,
+    }
+}
+
 fn get_epoch(cluster: &Cluster) -> Epoch {
     let governance = cluster.get_governance(OBSERVER).unwrap();
     governance.get_committee().epoch
@@ -92,13 +102,7 @@ fn keep_group_key_if_two_of_four_lose_their_keys_before_the_final_block() -> Res
     let scenario = build_idle_scenario(0, 4);
     let mut cluster = Cluster::open(&scenario)?;
     let images = start_resharing(&mut cluster)?;
-    cluster.set_filter(|envelope: &Envelope| match envelope.message {
-        Message::Consensus(message) => match &message.body {
-            Body::Proposal(proposal) if proposal.block.is_final => Delivery::Drop,
-            _ => Delivery::Deliver,
-        },
-        _ => Delivery::Deliver,
-    });
+    cluster.set_filter(drop_final_proposal);
     cluster.run_until(20_000, |cluster| {
         cluster.get_governance(OBSERVER).unwrap().is_switch_ready()
     })?;
@@ -201,4 +205,87 @@ fn sign_again_after_two_of_four_have_started_without_their_data() -> Result<(), 
     }
     start_operators(&mut cluster, &operators)?;
     cluster.run_until_checkpoint(&operators, 30_000)
+}
+
+/// The administrator's statement is true when it is made, and the backup arrives later.
+#[test]
+fn require_new_confirmation_for_a_log_that_the_witness_has_never_seen() -> Result<(), Violation> {
+    for has_peers in [false, true] {
+        let (scenario, operators) = (build_idle_scenario(0, 4), list_operators(0..4));
+        let (mut cluster, id) = (Cluster::open(&scenario)?, RESTORED[1]);
+        cluster.run_for(3_000)?;
+        let backup = cluster.get_disks(id).copy_files();
+        cluster.run_for(3_000)?;
+        stop_operators(&mut cluster, &operators);
+        cluster.get_disks(id).wipe_data();
+        cluster.get_disks(id).lose_witness();
+        cluster.start_operator(id)?;
+        if has_peers {
+            cluster.start_operator(OBSERVER)?;
+        }
+        cluster.run_for(3_000)?;
+        cluster.accept_secrets(id).unwrap();
+        cluster.stop_operator(id);
+        if has_peers {
+            cluster.stop_operator(OBSERVER);
+        }
+        let disks = cluster.get_disks(id);
+        (disks.data, disks.bulk) = (backup.data, backup.bulk);
+        for _ in 0..2 {
+            cluster.start_operator(id)?;
+            cluster.run_for(3_000)?;
+            assert!(!cluster.get_disks(id).witness.lock().is_confirmed);
+            let status = cluster.get_frontend(id).unwrap().get_status();
+            assert!(
+                (status.restrictions.get_restrictions()).contains(&Restriction::WitnessMissing)
+            );
+            cluster.stop_operator(id);
+        }
+        start_operators(&mut cluster, &operators)?;
+        cluster.run_until(60_000, |cluster| check_health(cluster, id).is_ok())?;
+    }
+    Ok(())
+}
+
+/// Operators 0 to 2 leave. With operators 3 and 4 they are a quorum for the final block.
+#[test]
+#[should_panic(expected = "known issue: a change of members loses the group key")]
+fn keep_group_key_if_two_of_four_next_members_lose_their_keys_before_the_final_block() {
+    let scenario = build_idle_scenario(0, 7);
+    let mut cluster = Cluster::open(&scenario).unwrap();
+    cluster.run_for(3_000).unwrap();
+    let (survivor, restored) = (OperatorId(3), [5, 6].map(OperatorId));
+    let images = restored.map(|id| cluster.get_disks(id).copy_files());
+    // The images lack the encryption keys that are registered after this resharing.
+    let operation = GovernanceOperation::RequestReshare { epoch: Epoch(1) };
+    assert!((cluster.submit_governance(OBSERVER, OBSERVER, &operation)).unwrap());
+    let has_reshared = |cluster: &mut Cluster| get_epoch(cluster) > Epoch(1);
+    cluster.run_until(60_000, has_reshared).unwrap();
+    cluster.run_for(5_000).unwrap();
+    cluster.set_filter(drop_final_proposal);
+    cluster.propose_membership(&OperatorSet::new(), &list_operators(0..3));
+    let is_ready = |cluster: &mut Cluster| {
+        let governance = cluster.get_governance(survivor).unwrap();
+        governance.is_switch_ready()
+    };
+    cluster.run_until(120_000, is_ready).unwrap();
+    // Both are down until the others have had the time for the switch.
+    for (id, image) in restored.into_iter().zip(images) {
+        cluster.stop_operator(id);
+        cluster.get_disks(id).secrets = image.secrets;
+    }
+    cluster.set_filter(|_| Delivery::Deliver);
+    cluster.run_for(30_000).unwrap();
+    start_operators(&mut cluster, &restored.into()).unwrap();
+    cluster.run_for(60_000).unwrap();
+    let result = cluster.run_until_checkpoint(&list_operators(3..5), 60_000);
+    let lacks_share = |id: &OperatorId| {
+        let status = cluster.get_frontend(*id).unwrap().get_status();
+        (status.restrictions.get_restrictions()).contains(&Restriction::NoShare)
+    };
+    assert!(
+        !(cluster.has_switched(survivor) && restored.iter().all(lacks_share)),
+        "known issue: a change of members loses the group key: {result:?}"
+    );
+    result.unwrap();
 }
