@@ -1,8 +1,8 @@
 //! Derives the document from the operators' reports.
 
 use vidalia_types::{
-    Batch, Block, ByteString, FileVersion, QuorumCertificate, RestartDocument, decode, encode,
-    get_quorum, limits::MAX_CHECKPOINT_LAG_MS,
+    Batch, Block, ByteString, FileVersion, Period, QuorumCertificate, RestartDocument, decode,
+    encode, get_quorum, limits::MAX_CHECKPOINT_LAG_MS,
 };
 
 use super::{
@@ -19,18 +19,45 @@ fn find_unknown_reset_ms(reports: &[OperatorReport]) -> u64 {
         .fold(0, |latest_ms, reset| latest_ms.max(reset.timestamp_ms))
 }
 
+/// Returns whether half of the members in `reports`, and so an honest one of a quorum, know a committed
+/// block in `period` or later: in their logs, or as the signed one among `ancestors`.
+fn is_period_committed(
+    period: Period,
+    ancestors: &[BlockSummary],
+    reports: &[OperatorReport],
+) -> bool {
+    let members = reports.iter().filter(|report| !report.is_nonmember);
+    let has_block = |report: &&OperatorReport| {
+        let recorded = (ancestors.iter()).filter(|block| block.hash == report.recorded_hash);
+        (recorded.chain([&report.committed])).any(|block| block.get_period() >= period)
+    };
+    2 * members.clone().filter(has_block).count() >= members.count()
+}
+
 /// Returns the last of the uncommitted blocks of `holder` that one of `reports` has recorded as
 /// signed, and the encoded blocks up to it.
+///
+/// The excluded periods start at that of the base. One false report must not move the base to a
+/// later period, because the lost chain may have a checkpoint of the earlier one.
 fn find_recorded_block(
     holder: &OperatorReport,
     reports: &[OperatorReport],
 ) -> Option<(BlockSummary, ByteString)> {
     let (mut blocks, mut certificate): (Vec<(Block, Vec<Batch>)>, QuorumCertificate) =
         decode(&holder.uncommitted_blocks.0).ok()?;
+    let summaries = Vec::from_iter(
+        (blocks.iter()).map(|(block, _)| BlockSummary::new(&holder.registry_id, block)),
+    );
+    (blocks.iter().skip(1).zip(&summaries))
+        .all(|((child, _), parent)| child.parent.data.block_hash == parent.hash)
+        .then_some(())?;
     loop {
         let (block, _) = blocks.last()?;
-        let summary = BlockSummary::new(&holder.registry_id, block);
-        if !block.is_final && (reports.iter()).any(|report| report.recorded_hash == summary.hash) {
+        let (summary, ancestors) = (summaries[blocks.len() - 1], &summaries[..blocks.len()]);
+        if !block.is_final
+            && (reports.iter()).any(|report| report.recorded_hash == summary.hash)
+            && is_period_committed(summary.get_period(), ancestors, reports)
+        {
             return Some((summary, ByteString(encode(&(blocks, certificate)))));
         }
         certificate = block.parent;

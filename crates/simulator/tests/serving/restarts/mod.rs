@@ -7,6 +7,7 @@ mod cancelled_switches;
 mod copied_secrets;
 mod corrupt_files;
 mod erased_shares;
+mod false_reports;
 mod final_bases;
 mod incomplete_copies;
 mod loss_restarts;
