@@ -111,10 +111,10 @@ class Gateway:
         operation = {"kind": kind, "receipt": receipt} | fields
         return self.submit_request(self.prepare_request(account, operation))
 
-    def verify_file(self, text: str, *options: object) -> None:
+    def verify_file(self, text: str, *options: object) -> str:
         path, key = self.directory / "proof.json", self.devnet.read_registry()["group_public_key"]
         path.write_text(text)
-        run_command(self.devnet.binary, "verify", path, "--group-key", key, *options)
+        return run_command(self.devnet.binary, "verify", path, "--group-key", key, *options)
 
 
 @contextmanager

@@ -84,8 +84,8 @@ def test_return_files_that_verify_offline(gateway: Gateway) -> None:
             lambda path: gateway.call_route(f"GET /v1/{path}"), paths
         )
     for item in (proof, title):
-        gateway.verify_file(item["proof"], "--receipt=10", "--holder=10")
-        assert item["receipt"]["pledgee"] == 11
+        output = gateway.verify_file(item["proof"], "--receipt=10", "--holder=10", "--json")
+        assert json.loads(output)["receipt"]["pledgee"] == item["receipt"]["pledgee"] == 11
     assert [change["kind"] for change in title["changes"]] == ["pledge"]
     gateway.verify_file(request["proof"], "--request", request_id)
     assert (lookup["status"], lookup["height"]) == ("committed", outcome["height"])

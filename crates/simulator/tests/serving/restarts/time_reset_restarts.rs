@@ -76,6 +76,38 @@ fn reset_block_time_and_neither_sign_nor_execute_the_future_periods_again() -> R
 }
 
 #[test]
+fn end_future_block_time_by_the_document_alone() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
+    cluster.start_with_future_clocks(&all, 86_400_000)?;
+    cluster.run_for(5_000)?;
+    cluster.set_filter(|envelope| match envelope.message {
+        Message::Consensus(message)
+            if matches!(message.body, vidalia_consensus::Body::Vote { .. }) =>
+        {
+            Delivery::Drop
+        }
+        _ => Delivery::Deliver,
+    });
+    cluster.run_until_halted(&all)?;
+    cluster.set_filter(|_| Delivery::Deliver);
+    // The stop corrects the wall clocks, and no operator adopts its own.
+    stop_operators(&mut cluster, &all);
+    let (file, _) = cluster.restart_registry(&all)?;
+    start_operators(&mut cluster, &all)?;
+    run_until_signing(&mut cluster, &all)?;
+    cluster.run_for(10_000)?;
+    let current_period = Period::from_timestamp(cluster.get_unix_ms());
+    assert!(current_period < file.document.excluded_periods.start);
+    for operator in &all {
+        let frontend = cluster.get_frontend(*operator).unwrap();
+        let period = frontend.get_latest_checkpoint().unwrap().period;
+        assert!(period.0.abs_diff(current_period.0) <= 2, "{period:?}");
+    }
+    Ok(())
+}
+
+#[test]
 fn backfill_missed_checkpoints_below_the_future_ones_after_a_reset() -> Result<(), Violation> {
     let scenario = build_idle_scenario(0, 4);
     let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));
