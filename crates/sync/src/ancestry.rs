@@ -10,7 +10,7 @@ use vidalia_ledger::Manifest;
 use vidalia_storage::{LogReader, StorageResult, ignore_unreadable};
 use vidalia_types::{
     BlockHash, BlockRecord, Height, OperatorId, QuorumCertificate, RegistryId, RestartId,
-    StateRoot, encode,
+    StateRoot, Tally, encode,
 };
 
 use crate::{
@@ -78,6 +78,16 @@ pub(crate) fn read_state_claim(
             || (executed_height > Height(0) && claim.reached_id >= remembered_id)
     });
     Ok(claim.map(|claim| encode(&vec![claim])))
+}
+
+/// Returns whether `responses` have a holder, and a quorum of holders and members without a claim.
+/// After the loss of most disks, the only copy of the data must suffice.
+fn is_only_copy(
+    responses: &Tally<Vec<StateClaim>>,
+    is_holder: impl Fn(&StateClaim) -> bool,
+) -> bool {
+    (responses.iterate_values()).any(|(_, claims)| claims.iter().any(&is_holder))
+        && (responses.count_matching(|claims| claims.iter().all(&is_holder))).has_quorum()
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -163,9 +173,7 @@ impl AncestryCheck {
                 .poll_handover(context, &manifest.summary.registry_id, id)
                 .then_some(true);
         }
-        // After the loss of most disks, the only copy of the data must suffice.
-        let is_only_copy =
-            (responses.count_matching(|claims| claims.iter().all(is_holder))).has_quorum();
+        let is_only_copy = is_only_copy(responses, is_holder);
         (is_only_copy || claims.is_finished(context, SURVEY_WAIT_MS)).then_some(is_only_copy)
     }
 
