@@ -46,3 +46,13 @@ The models in crates/guard/tests and crates/consensus/tests/model did not change
 | No vote without all terms | It only removes votes; nothing was found. | None. A unit test and the simulator run it. |
 | A draft keeps certified blocks that a report has signed | Sound with true reports. **A false `recorded_hash` can select an uncommitted base in the next period.** Unconfirmed endorsers accept it, so a lost checkpoint of the period before is missing from `excluded_periods`. That period is not signed again. A faulty drafter could already do this. | None calls `draft_restart` or `StoppedOperator`. The restart model runs `covers_lost_block`, and no endorser there forgets its signed block. |
 | A restored member makes no claim about a snapshot | No fork was found. A quorum without claims accepts a lost snapshot even if no member claims it, so that needs over `f` wiped or restored members and no faulty one. Their signed blocks should then halt them. | None runs `read_state_claim` or the count of claims. |
+
+## What was done
+
+| Finding | Result |
+|---|---|
+| The six weaker tests | The time reset (`end_future_block_time_by_the_document_alone`), the time bound and the pledgee are restored. `check_replay`, `unknown_account` and the mutation remain. |
+| Any older log passes a witness of round 0 | [Fixed](../restarts/start-without-the-data-volume.md), and the witness model has the step. |
+| A false `recorded_hash` | [Fixed](../restarts/restart-drops-certified-block.md) in the draft. No model runs `draft_restart`. |
+| A quorum without claims | [Fixed](../restarts/restored-operators-refuse-only-snapshot.md). |
+| Lost keys in a change of members | [Open](../../decisions/lost-ceremony-keys.md), with an expected-to-fail test. |
