@@ -129,10 +129,14 @@ impl OffsetCache {
     }
 
     /// One operator can confirm a measured offset or cause a measurement, but not replace one.
+    /// A signing offset that differs from the measured one is one operator's estimate, so any
+    /// contradicting `operator_ms` invalidates it.
     pub fn record_operator_time(&self, operator_ms: u64, device_ms: u64) {
         let mut state = self.0.lock();
         let sample = ClockOffset::from_times(operator_ms, device_ms);
         state.confirmed_at_ms = state.offset.is_confirmed_by(sample).then_some(device_ms);
+        state.signing = (state.signing)
+            .filter(|(offset, _)| *offset == state.offset || offset.is_confirmed_by(sample));
     }
 }
 

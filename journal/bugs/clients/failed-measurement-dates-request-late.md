@@ -13,3 +13,13 @@ If none answers, nothing is signed.
 
 **Tests.** `date_request_by_the_operators_after_a_failed_measurement`, and its twins in test_device_clock.py and device-clock.test.ts.
 `test_measure_clock_once_although_no_operator_answers` signed without operators, and now measures directly, like its twins.
+
+## Regression: one operator's false time persisted
+
+A model that tested the fixed clients let the first signature reach only an operator that stated a time 10 minutes in the past. Every later request had expired, also once all operators were reachable and honest.
+The estimate held until the clock stepped, and each honest `Date` confirmed the separate offset of 0, so nothing measured again.
+
+Any `Date` that contradicts such an estimate now invalidates it, in all three clients. One operator still cannot invalidate an agreed offset. A lifetime for the estimate would have failed all writes until its end.
+The requests that are signed before the first honest response still expire. While too few operators answer, each contradiction costs another read and measurement.
+
+**Tests.** `discard_time_of_one_operator_that_a_response_contradicts`, `test_discard_only_unagreed_offset_that_a_response_contradicts` and its JavaScript twin.

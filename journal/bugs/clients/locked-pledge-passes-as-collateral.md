@@ -21,3 +21,8 @@ An offline check cannot see the lock. Only the pledgee can make one, so no borro
 
 **Tests.** `match_each_collateral_verdict_with_the_ledger` compares the verdict with the ledger's outcome of an enforcement, under random locks, holds and suspensions.
 `test_name_lock_of_pledge_in_every_interface` checks the command line, the gateway and both packages.
+
+## Regression: `listCollateral` as a callback listed nothing
+
+A model that tested the fixed clients ran `portfolios.flatMap(listCollateral)`. The index arrived as `locks`, and its `TypeError` was caught as a verdict on each receipt.
+An index is now ignored, and any other invalid `locks`, such as an unawaited promise, throws (collateral.test.ts).

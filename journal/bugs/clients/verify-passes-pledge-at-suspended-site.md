@@ -13,3 +13,8 @@
 **Tests.** `require_site_of_pledge_in_receipt_and_title_proof` replaces a test that required the old exit status. `test_refuse_pledge_at_suspended_site_in_every_file` has the suspension.
 
 Plain `holdings` did not show a suspension either. It now reads the suspended sites at the period of its page, which the same test checks.
+
+## Regression: the file of `pledge --proof` had no site
+
+A model that tested the fixed clients got `incomplete` for that file. `--proof` of `pledge` and `transfer` now saves `FILE.site` too, at the cost of one more read (`verify_pledgee_with_the_proof_of_a_pledge`).
+The gateway's checkpoint proofs and titles have no second file, so its users need `/v1/proofs`.

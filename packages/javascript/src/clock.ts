@@ -54,10 +54,17 @@ export class DeviceClock {
     this.#pool = pool;
   }
 
-  /** One operator can confirm a measured offset or cause a measurement, but not replace one. */
+  /**
+   * One operator can confirm a measured offset or cause a measurement, but not replace one. A signing
+   * offset that differs from the measured one is one operator's estimate, so any contradicting
+   * `operatorMs` invalidates it.
+   */
   recordOperatorTime(operatorMs: number): void {
     const nowMs = this.getTimeMs();
     this.#confirmedAtMs = isConfirmedBy(this.offsetMs, operatorMs - nowMs) ? nowMs : -Infinity;
+    const { offsetMs } = this.#signing;
+    if (offsetMs !== this.offsetMs && !isConfirmedBy(offsetMs, operatorMs - nowMs))
+      this.#signing.originMs = -Infinity;
   }
 
   /** Returns `offsetMs`, which is measured first unless a recent response has confirmed it. */

@@ -86,11 +86,11 @@ export function findCollateralError(
   locks?: PledgeLocks,
 ): VerifyError | undefined {
   const accounts = { pledgee: U32.parseValue(pledgee, "pledgee") };
+  const lock = locks?.get(receipt.id);
   try {
     checkAccounts(receipt, accounts);
     if (!site.limits.is_active)
       throw new VerifyError("site_inactive", `site ${site.id} is suspended`);
-    const lock = locks?.get(receipt.id);
     if (lock)
       throw new VerifyError(
         "encumbered",
@@ -118,10 +118,14 @@ export function checkBlockReceipt(proof: PagedProof, { holder, pledgee }: BlockE
   if (pledgee !== undefined) checkCollateral(proof, pledgee);
 }
 
-/** Returns the holdings of a verified `portfolio` that are collateral for its account, which has `locks`. */
-export function listCollateral(portfolio: PortfolioProof, locks?: PledgeLocks): Holding[] {
+/**
+ * Returns the holdings of a verified `portfolio` that are collateral for its account, which has
+ * `locks`. A number is the index that an array method passes to its callback, and is ignored.
+ */
+export function listCollateral(portfolio: PortfolioProof, locks?: PledgeLocks | number): Holding[] {
+  const pledgeLocks = typeof locks === "number" ? undefined : locks;
   return listHoldings(portfolio).filter(
-    (holding) => !findCollateralError(holding, portfolio.account, locks),
+    (holding) => !findCollateralError(holding, portfolio.account, pledgeLocks),
   );
 }
 

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 
 import { AccountKey, Client, type ClientOptions } from "../src/index.js";
+import { DeviceClock } from "../src/clock.js";
 import { UnavailableError } from "../src/errors.js";
 import { type Call, type Exchange, UnconfirmedError } from "../src/failover/driver.js";
 import { OperatorPool } from "../src/operator-pool.js";
@@ -110,6 +111,24 @@ for (const memberCount of [4, 1])
     for (let index = 0; index < 2; index++)
       assert.equal(getExpiryMs(await client.signOperations(KEY, [])), BigInt(NOW_MS + 20_000));
     assert.equal(callCount, 3);
+  });
+
+for (const [memberCount, expectedOffsetMs] of [
+  [1, 0],
+  [4, -600_000],
+] as const)
+  test(`discard only an unagreed offset that a response contradicts: ${memberCount} members`, async (context) => {
+    new VirtualClock(context);
+    const checkOffset = context.mock.method(DeviceClock.prototype, "checkOffset");
+    let operatorMs = NOW_MS - 600_000;
+    const buildStatus = ({ needsAgreement }: Exchange<unknown>) =>
+      operatorMs === NOW_MS && needsAgreement ? undefined : { unix_ms: operatorMs };
+    const client = createClient(context, { getTimeMs: () => NOW_MS }, buildStatus, memberCount);
+    const fetchExpiryMs = async () => Number(getExpiryMs(await client.signOperations(KEY, [])));
+    assert.equal(await fetchExpiryMs(), operatorMs + 20_000);
+    operatorMs = NOW_MS;
+    (checkOffset.mock.calls[0]?.this as DeviceClock).recordOperatorTime(operatorMs);
+    assert.equal(await fetchExpiryMs(), NOW_MS + expectedOffsetMs + 20_000);
   });
 
 test("sign nothing while no operator states the time", async (context) => {

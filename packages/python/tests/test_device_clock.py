@@ -93,6 +93,23 @@ def test_date_request_by_operators_after_failed_measurement(
     assert sum(exchange.committee is None for exchange in exchanges) == 3
 
 
+@pytest.mark.parametrize(("member_count", "expected_offset_ms"), [(1, 0), (4, -600_000)])
+def test_discard_only_unagreed_offset_that_a_response_contradicts(
+    monkeypatch: pytest.MonkeyPatch, member_count: int, expected_offset_ms: int
+) -> None:
+    def build_status(exchange: Exchange[object]) -> object:
+        is_failing = operator_ms == NOW_MS and exchange.needs_agreement
+        return None if is_failing else {"unix_ms": operator_ms}
+
+    VirtualClock(monkeypatch)
+    operator_ms = NOW_MS - 600_000
+    client = create_client(monkeypatch, lambda: NOW_MS, build_status, member_count)
+    assert client.sign_operations(KEY, []).expires_at_ms == operator_ms + 20_000
+    operator_ms = NOW_MS
+    client._clock.record_operator_time(operator_ms)
+    assert client.sign_operations(KEY, []).expires_at_ms == NOW_MS + expected_offset_ms + 20_000
+
+
 def test_sign_nothing_while_no_operator_states_time(monkeypatch: pytest.MonkeyPatch) -> None:
     with pytest.raises(UnavailableError):
         create_client(monkeypatch, lambda: NOW_MS, lambda _: None).sign_operations(KEY, [])

@@ -96,3 +96,25 @@ async fn sign_no_version_that_is_newer_than_the_start_of_its_command() {
         "{result:?}"
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn discard_time_of_one_operator_that_a_response_contradicts() {
+    start_stepped_clock();
+    let key = derive_test_account_key(AccountId(0));
+    let cluster = Cluster::start(4, 0, Behavior::Honest).await;
+    let client = cluster.client.with_options(create_options());
+    let fetch_lifetime_ms = async || {
+        let request = client.sign_operations(&key, Signer::Account(AccountId(0)), Vec::new());
+        request.await.unwrap().expires_at_ms as i64 - get_unix_ms() as i64
+    };
+    client.get_registry_id().await.unwrap();
+    set_behavior(&cluster, Behavior::Garbage);
+    *cluster.operators[0].behavior.lock() = Behavior::Backdating;
+    assert!(fetch_lifetime_ms().await < 0);
+
+    set_behavior(&cluster, Behavior::VirtualDate);
+    let target = ProofTarget::NotBefore(Period::from_timestamp(get_unix_ms()));
+    client.fetch_proof(ReceiptId(0), target).await.unwrap();
+    let lifetime_ms = fetch_lifetime_ms().await;
+    assert!((19_000..=20_000).contains(&lifetime_ms), "{lifetime_ms}");
+}

@@ -6,7 +6,7 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering},
     },
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use axum::{
@@ -60,6 +60,8 @@ pub enum Behavior {
     Concealing,
     /// Reports a time that is 60 s in the past.
     Backdating,
+    /// Is honest, and its `Date` header has the virtual time instead of the system's.
+    VirtualDate,
     /// Its reports of the time arrive 6 s late.
     DelayedStatus,
     /// Is honest, and responds after 3 s.
@@ -174,7 +176,11 @@ async fn sign_answer(
         .get(header::CONTENT_TYPE)
         .is_some_and(|value| value == BINARY_CONTENT_TYPE);
     let call_hash = hash_call(method.as_str(), &uri.to_string(), is_binary, &body);
-    let response = answer_call(&operator, &uri, body).await;
+    let mut response = answer_call(&operator, &uri, body).await;
+    if matches!(*operator.behavior.lock(), Behavior::VirtualDate) {
+        let date = httpdate::fmt_http_date(UNIX_EPOCH + Duration::from_millis(get_unix_ms()));
+        (response.headers_mut()).insert(header::DATE, date.parse().unwrap());
+    }
     let is_json = (response.headers().get(header::CONTENT_TYPE))
         .is_some_and(|value| value == "application/json");
     if !is_json || !uri.to_string().contains(NONCE_PARAMETER) {

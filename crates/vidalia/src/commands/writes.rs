@@ -23,7 +23,7 @@ use vidalia_workflows::{
 };
 
 use super::{
-    documents::files::check_state_proof,
+    documents::{files::check_state_proof, prove::save_site_proof},
     interruption::run_interruptible_write,
     registry::{Session, SignerArguments},
 };
@@ -231,11 +231,16 @@ async fn save_proof(
     interruption: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
     let target = ProofTarget::from_acknowledgment(acknowledgment);
-    let proof = tokio::select! {
-        proof = client.fetch_proof(id, target) => proof?,
-        () = interruption => anyhow::bail!("interrupted"),
+    let save_files = async {
+        let proof = client.fetch_proof(id, target).await?;
+        write_checked_json(path, &proof, &check_state_proof)?;
+        save_site_proof(client, &proof, path).await;
+        Ok(())
     };
-    Ok(write_checked_json(path, &proof, &check_state_proof)?)
+    tokio::select! {
+        result = save_files => result,
+        () = interruption => anyhow::bail!("interrupted"),
+    }
 }
 
 /// Prints the outcome of a verified `acknowledgment` and returns the exit status for it.

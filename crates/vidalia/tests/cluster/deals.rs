@@ -386,13 +386,16 @@ async fn list_the_unlock_in_the_feed_of_the_holder() {
 #[tokio::test]
 async fn draft_a_locked_sale_only_at_the_checked_version() {
     let cluster = TestCluster::start().await;
-    (cluster.workspace).check_write(2, "transfer --receipt 2 --to 1", 0);
+    for (holder, recipient) in [(2, 1), (1, 2), (2, 1)] {
+        let arguments = format!("transfer --receipt 2 --to {recipient}");
+        cluster.workspace.check_write(holder, &arguments, 0);
+    }
     let client = cluster.create_client();
-    for (version, expected) in [
-        (1, DealStatus::Open),
-        (3, DealStatus::Open),
-        (0, DealStatus::Blocked),
-    ] {
+    for version in 0..=5 {
+        let expected = match version {
+            3 => DealStatus::Open,
+            _ => DealStatus::Blocked,
+        };
         let mut step: PartyStep = "1: transfer 2 3".parse().unwrap();
         if let PartyAction::Receipt(step) = &mut step.action {
             step.version = Some(version);

@@ -186,3 +186,14 @@ async fn save_proof_only_of_a_committed_transfer() {
     let report = workspace.check_write(2, &format!("{pledge} /dev/full"), 3);
     assert_eq!(report["outcome"], "committed");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn verify_pledgee_with_the_proof_of_a_pledge() {
+    let cluster = TestCluster::start().await;
+    let (workspace, key) = (&cluster.workspace, cluster.registry.group_public_key);
+    workspace.check_write(1, "pledge --receipt 1 --to 3 --proof pledge.json", 0);
+    workspace.check_command(
+        &format!("verify pledge.json --receipt 1 --pledgee 3 --group-key {key}"),
+        0,
+    );
+}

@@ -141,12 +141,13 @@ fn build_legs(
                         record.version = record.version.wrapping_add(LOCK_VERSION_COUNT);
                         held_ids.insert(record.id);
                     }
-                    // A caller need not count the versions that the lock uses.
-                    let includes_lock = |version: &u32| {
-                        !held_ids.contains(&record.id)
-                            || version.wrapping_add(LOCK_VERSION_COUNT) != record.version
-                    };
-                    record.version = step.version.filter(includes_lock).unwrap_or(record.version);
+                    // `step.version` never includes the versions that the lock uses.
+                    if let Some(version) = step.version {
+                        record.version = match held_ids.contains(&record.id) {
+                            true => version.wrapping_add(LOCK_VERSION_COUNT),
+                            false => version,
+                        };
+                    }
                     let operation = step.action.build_operation(record, terms)?;
                     record.version = record.version.wrapping_add(1);
                     if matches!(operation, Operation::Split { .. }) {

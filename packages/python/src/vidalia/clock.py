@@ -6,6 +6,7 @@ It never lowers the period that a live read requires.
 import math
 from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import dataclass
 from threading import Lock
 
 from vidalia.committee import Committee
@@ -34,6 +35,14 @@ def describe_offset(offset_ms: int) -> str:
     return f"this device's clock is {seconds:.1f} s {direction} the operators' clocks"
 
 
+@dataclass
+class _SigningOffset:
+    """The offset that dates requests, and the origin until whose change it holds."""
+
+    offset_ms: int
+    origin_ms: float
+
+
 class DeviceClock:
     def __init__(self, pool: OperatorPool, get_time_ms: Callable[[], int]) -> None:
         self.get_time_ms = get_time_ms
@@ -43,17 +52,23 @@ class DeviceClock:
         self._confirmed_at_ms = -math.inf
         self._origin_ms = -math.inf
         """The device's time minus its monotonic time, at the last measurement."""
-        self._signing: tuple[int, float] = (0, -math.inf)
-        """The offset that dates requests, and the origin until whose change it holds."""
+        self._signing = _SigningOffset(0, -math.inf)
         self._measurement_lock = Lock()
         self._measurement_count = 0
         self._has_first_write = False
 
     def record_operator_time(self, operator_ms: int) -> None:
-        """One operator can confirm a measured offset or cause a measurement, but not set it."""
-        now_ms = self.get_time_ms()
+        """One operator can confirm a measured offset or cause a measurement, but not set it.
+
+        A signing offset that differs from the measured one is one operator's estimate, so any
+        contradicting `operator_ms` invalidates it.
+        """
+        now_ms, signing = self.get_time_ms(), self._signing
         is_confirmed = operator_ms - now_ms - self.offset_ms in _CONFIRMING_LEAD_MS
         self._confirmed_at_ms = now_ms if is_confirmed else -math.inf
+        is_contradicted = operator_ms - now_ms - signing.offset_ms not in _CONFIRMING_LEAD_MS
+        if is_contradicted and signing.offset_ms != self.offset_ms:
+            signing.origin_ms = -math.inf
 
     def check_offset(self) -> int:
         """Returns `offset_ms`, which is measured unless a recent response has confirmed it."""
@@ -81,16 +96,16 @@ class DeviceClock:
 
         deadline_ms = self._pool.compute_deadline_ms()
         self.check_offset()
-        if self._has_stepped(self._signing[1]):
+        if self._has_stepped(self._signing.origin_ms):
             exchange = Exchange("/v1/status", accept_response, deadline_ms=deadline_ms)
             stated_ms = self._pool.run_exchange(exchange)
             with self._measurement_lock:
-                if self._has_stepped(self._signing[1]):
+                if self._has_stepped(self._signing.origin_ms):
                     self._update_offset()
                 # Without an agreement, one operator can only make a request expire earlier.
-                if self._has_stepped(self._signing[1]):
-                    self._signing = (min(stated_ms, 0), self._get_origin_ms())
-        return self._signing[0]
+                if self._has_stepped(self._signing.origin_ms):
+                    self._signing = _SigningOffset(min(stated_ms, 0), self._get_origin_ms())
+        return self._signing.offset_ms
 
     def try_confirm_first_write(self, verify_end_ms: Callable[[object], int]) -> bool:
         """Returns whether this is the first write, and a checkpoint shows the clock is not fast.
@@ -130,7 +145,7 @@ class DeviceClock:
         return abs(self._get_origin_ms() - origin_ms) > _MAX_DRIFT_MS
 
     def _set_offset(self, offset_ms: int) -> None:
-        self.offset_ms, self._signing = offset_ms, (offset_ms, self._get_origin_ms())
+        self.offset_ms, self._signing = offset_ms, _SigningOffset(offset_ms, self._get_origin_ms())
 
     def _update_offset(self) -> None:
         # After a failure the last offset holds, or else each signature would wait for another.

@@ -48,7 +48,7 @@ pub struct VerifyArguments {
     #[arg(long, value_name = "ACCOUNT")]
     holder: Option<AccountId>,
     /// Require this pledgee, and without --at that the site is not suspended. A receipt or title
-    /// proof needs the file FILE.site that `prove` and `title` write beside it
+    /// proof needs the file FILE.site that was saved beside it
     #[arg(long, value_name = "ACCOUNT")]
     pledgee: Option<AccountId>,
     /// Require that --holder can sell: no pledge, no lock and no suspension of the site. It needs
