@@ -169,7 +169,7 @@ def test_sell_against_payment_with_a_lock(gateway: Gateway, tmp_path: Path) -> N
     gateway.devnet.run_as_account(32, "deal", "sign", path)
     body = {"deal_file": path.read_text()}
     first, second = (gateway.call_route("POST /v1/deals/submit", body) for _ in range(2))
-    assert second == {name: first[name] for name in ("deal_id", "status", "height")}
+    assert second == {name: first[name] for name in ("deal_id", "status", "height", "created")}
     assert gateway.call_route("GET /v1/receipts/30")["holder"] == 31
 
 
