@@ -289,6 +289,32 @@ mod tests {
     }
 
     #[test]
+    fn accept_only_copy_only_if_a_member_claims_it() {
+        let committee = Committee {
+            epoch: EPOCH,
+            members: derive_genesis(4).operators,
+        };
+        let root = Some(StateRoot([1; 32]));
+        let build_claim = |is_holder: bool| StateClaim {
+            root: root.filter(|_| is_holder),
+            reached_id: RestartId::from_epoch(EPOCH),
+            handover: None,
+        };
+        // `None` is a response without a claim.
+        for (claims, expected) in [
+            (&[None, None, Some(true)][..], true),
+            (&[None, None, None], false),
+            (&[None, None, None, Some(false)], false),
+            (&[None, Some(true), Some(false)], false),
+        ] {
+            let values = (claims.iter()).map(|claim| Vec::from_iter(claim.map(build_claim)));
+            let responses = committee.tally_values((0..4).map(OperatorId).zip(values));
+            let actual = is_only_copy(&responses, |claim| claim.root == root);
+            assert_eq!(actual, expected, "{claims:?}");
+        }
+    }
+
+    #[test]
     fn confirm_snapshot_only_by_a_handover_of_its_own_epoch_and_restart_number() {
         let id = RestartId {
             epoch: EPOCH,

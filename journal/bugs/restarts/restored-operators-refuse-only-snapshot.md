@@ -12,6 +12,6 @@
 A second reader found that no faulty member was needed: a quorum without any claim accepted whatever snapshot was offered, as wiped members did in release 0.3.0. `is_only_copy` now also requires one holder.
 The fix does not depend on that case, because the operator with the only current data is a holder.
 
-**Test.** The two tests `accept_only_snapshot_from_before_a_…_with_older_backups` in crates/simulator/tests/serving/restarts/only_copies.rs. The refusal without a holder has no test yet.
+**Test.** The two tests `accept_only_snapshot_from_before_a_…_with_older_backups` in crates/simulator/tests/serving/restarts/only_copies.rs, and `accept_only_copy_only_if_a_member_claims_it`.
 
 **Rejected.** Letting the client count every log that ends below the snapshot. An endorser that has not yet applied a document with a loss has such a log, and would help to confirm a lost snapshot.

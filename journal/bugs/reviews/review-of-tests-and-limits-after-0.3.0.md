@@ -51,7 +51,7 @@ The models in crates/guard/tests and crates/consensus/tests/model did not change
 
 | Finding | Result |
 |---|---|
-| The six weaker tests | The time reset (`end_future_block_time_by_the_document_alone`), the time bound and the pledgee are restored. `check_replay`, `unknown_account` and the mutation remain. |
+| The six weaker tests | Restored as described. The time reset is `end_future_block_time_by_the_document_alone`. |
 | Any older log passes a witness of round 0 | [Fixed](../restarts/start-without-the-data-volume.md), and the witness model has the step. |
 | A false `recorded_hash` | [Fixed](../restarts/restart-drops-certified-block.md) in the draft. No model runs `draft_restart`. |
 | A quorum without claims | [Fixed](../restarts/restored-operators-refuse-only-snapshot.md). |

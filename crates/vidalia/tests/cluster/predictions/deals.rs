@@ -8,7 +8,9 @@ use vidalia_workflows::deals::{
     review_deal,
 };
 
-use super::{Case, Registry, WAREHOUSE, check_coverage, get_account_key, get_delegate_key};
+use super::{
+    Case, Registry, Restriction, WAREHOUSE, check_coverage, get_account_key, get_delegate_key,
+};
 
 /// Returns operations that mostly suit the parties of their receipts, and whether one is a split.
 fn generate_steps(case: &mut Case) -> (Vec<PartyStep>, bool) {
@@ -94,6 +96,24 @@ async fn generate_deal(registry: &Registry, case: &mut Case) -> DealFile {
     file
 }
 
+/// Returns a signed transfer of a free receipt to an account that does not exist.
+async fn build_deal_with_unknown_recipient(registry: &Registry, case: &Case) -> DealFile {
+    let receipt = (case.receipts.iter())
+        .find(|receipt| receipt.pledgee.is_none() && receipt.restriction == Restriction::None)
+        .expect("the case has a free receipt");
+    let (id, holder) = (receipt.id, receipt.holder);
+    let step = format!("{holder}: transfer {id} {}", u32::MAX - 1)
+        .parse()
+        .unwrap();
+    let mut file = draft_deal(&registry.client, &[step], &DealOptions::default())
+        .await
+        .unwrap();
+    file.deal.legs.retain(|leg| leg.account == holder);
+    let signers = [(holder, get_account_key(holder))];
+    file.signatures = registry.sign_deal(file.deal.clone(), &signers).signatures;
+    file
+}
+
 /// Compares the rights that `review` has announced with the receipts after the commit.
 async fn check_effects(registry: &Registry, review: &DealReview, parts: &[ReceiptId]) {
     for effect in review.parties.iter().flat_map(|party| &party.gets) {
@@ -113,8 +133,8 @@ async fn check_effects(registry: &Registry, review: &DealReview, parts: &[Receip
     }
 }
 
-async fn check_deal(registry: &Registry, mut case: Case) -> Outcome {
-    let (client, file) = (&registry.client, generate_deal(registry, &mut case).await);
+async fn check_deal(registry: &Registry, case: &Case, file: DealFile) -> Outcome {
+    let client = &registry.client;
     let review = review_deal(client, &file, ProofTarget::Current)
         .await
         .unwrap();
@@ -156,8 +176,14 @@ async fn review_deals_as_the_ledger_executes_them() {
     use Outcome::*;
 
     let registry = Registry::start().await;
-    let check = async |case| check_deal(&registry, case).await;
+    let check = async |mut case: Case| {
+        let file = generate_deal(&registry, &mut case).await;
+        check_deal(&registry, &case, file).await
+    };
     let mut outcomes = registry.run_cases(0..120, check).await;
+    let case = Case::create(&registry, 160).await;
+    let file = build_deal_with_unknown_recipient(&registry, &case).await;
+    outcomes.push(check_deal(&registry, &case, file).await);
     registry.set_site_limits("--inactive").await;
     outcomes.extend(registry.run_cases(120..160, check).await);
     let rejections = [
@@ -165,6 +191,7 @@ async fn review_deals_as_the_ledger_executes_them() {
         NotHolder,
         NotPledgee,
         NotWarehouse,
+        UnknownAccount,
         WrongKey,
         QuotaExceeded,
         InvalidOperation,

@@ -22,7 +22,7 @@ use crate::{harness::TestCluster, proofs::approve_change};
 
 const WAREHOUSE: AccountId = AccountId(0);
 const REGISTRAR: AccountId = AccountId(1);
-const MAX_CASE_COUNT: u32 = 160;
+const MAX_CASE_COUNT: u32 = 161;
 const CASE_ACCOUNT_COUNT: u32 = 3;
 const ACCOUNT_COUNT: u32 = (1 + MAX_CASE_COUNT) * CASE_ACCOUNT_COUNT;
 /// Each account starts with this many receipts.

@@ -50,10 +50,13 @@ fn check_replay(fixture: &str, version: ProtocolVersion) {
         assert_eq!(ledger.get_state_root(), *expected_root, "height {height}");
         if height <= log.get_executed_height() {
             let (_, results) = read_results(&log, height).unwrap();
-            let recovered = ResultDetails::from_lists(
-                ResultDetail::from_results(&results),
-                execution.details.get_inner_requests().to_vec(),
+            let inner_requests = execution.details.get_inner_requests().to_vec();
+            assert!(
+                version == ProtocolVersion::V4 || inner_requests.is_empty(),
+                "height {height}"
             );
+            let recovered =
+                ResultDetails::from_lists(ResultDetail::from_results(&results), inner_requests);
             assert_eq!(recovered, execution.details, "height {height}");
         }
     }
