@@ -360,6 +360,12 @@ impl Governance {
         let replaced_count = ceremony.iterate_unready().filter(is_key_replaced).count();
         let timeout_ms = match replaced_count > ceremony.committee.get_fault_limit() {
             true if ceremony.has_lost_ready_quorum() => self.get_member_deadline_ms(),
+            // A further attempt for the roster would double the wait of a lost share for its own.
+            _ if self.rules.has_version(ProtocolVersion::V5)
+                && self.find_interruption_due_ms(ceremony).is_some() =>
+            {
+                return None;
+            }
             _ => (self.rules.parameters.switch_deadline_ms).max(MIN_ATTEMPT_TIMEOUT_MS),
         };
         (ceremony.agreement.is_none() && replaced_count > 0)

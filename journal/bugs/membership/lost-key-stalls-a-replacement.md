@@ -12,3 +12,8 @@ The wait doubles with each attempt, so a faulty member cannot cancel a slow swit
 **Cost.** Such a replacement takes two member deadlines and a ceremony longer than in 0.3.0. Under version 4 it needs a proposal of `refresh`.
 
 **Test.** `replace_stopped_member_although_another_has_lost_its_key` timed out before the fix.
+
+## A withdrawal delayed the replacement of a lost share
+
+The existing test `replace_lost_share_while_a_replacement_waits_for_the_backfill` timed out. A withdrawal made its operator an unready recipient with another key, which restarted the change of members,
+and that doubled the 10 minutes after which a lost share interrupts it. From version 5, that restart is left to a pending interruption, unless over `f` recipients have other keys.
