@@ -123,6 +123,15 @@ impl Adversary {
                     *batch = invalid;
                 }
             }
+            // The replica still cuts nonces and earlier submissions, and a fork would end the flood.
+            (_, Some(Body::Batch(batch)))
+                if LaneMode::FLOODS.contains(&mode) && batch.header.lane == self.id =>
+            {
+                let key = (batch.header.epoch, batch.header.sequence);
+                if let Some(flood_batch) = self.lane.flood_batches.get(&key) {
+                    batch.clone_from(flood_batch);
+                }
+            }
             (_, Some(Body::Progress(progress))) if mode.is_flood() => {
                 let governance = self.frontend.get_governance();
                 let lane = governance
