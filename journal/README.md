@@ -671,6 +671,7 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 
 - [Tests of call counts failed when the machine stalled](bugs/tests/call-counts-under-stalls.md)
 - [Four simulator tests passed only with their seeds](bugs/tests/load-tests-depend-on-their-seeds.md)
+- [A simulated flood forked its own lane by accident](bugs/tests/simulated-flood-forks-its-lane.md)
 - [A simulated read never learned of the next committee](bugs/tests/simulated-read-keeps-replaced-operators.md)
 - [A test opened two proposals of one operator within a second](bugs/tests/test-exceeds-proposal-rate.md)
 - [A test failed by chance before its first assertion](bugs/tests/test-kills-before-first-manifest.md)
