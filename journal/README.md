@@ -116,6 +116,7 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [Compound faults on 100 machines](measurements/compound-faults.md)
 - [Votes, ordering and pacing on the reference cluster](measurements/consensus-trade-offs.md)
 - [Cost of protocol version 4](measurements/cost-of-protocol-version-4.md)
+- [Cost of the fixes after 0.3.0](measurements/cost-of-the-fixes-after-0.3.0.md)
 - [Cost of the correctness fixes on the main job](measurements/cost-of-the-fixes.md)
 - [33 frozen operators on a lossy network](measurements/degraded-network.md)
 - [Checks of the deployment files](measurements/deployment.md)
