@@ -56,3 +56,17 @@ The models in crates/guard/tests and crates/consensus/tests/model did not change
 | A false `recorded_hash` | [Fixed](../restarts/restart-drops-certified-block.md) in the draft. No model runs `draft_restart`. |
 | A quorum without claims | [Fixed](../restarts/restored-operators-refuse-only-snapshot.md). |
 | Lost keys in a change of members | [Open](../../decisions/lost-ceremony-keys.md), with an expected-to-fail test. |
+
+## The later changes
+
+A further model that wrote none of them read the tests that changed in 6a50054d..aa8cb63f, and ran none.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `sign_on_time_in_ten_seeds_…` replaced by `limit_late_periods_in_thirty_seeds_…` | Its assertion was right, but it contradicted a listed open bug and passed by the choice of seeds. | **No: it is a relaxation, and should be reported as one.** It accepts one lag of up to 3,100 ms, a tolerance chosen after seed 45 gave 3,035 ms. Three times the runs make it more sensitive only above about 2% of late runs. Acceptable, since the 3 of 800 late runs are no more than in 0.3.0, the journal says so, and the expected failure keeps the exact bound. Its failure message no longer names the seed. |
+| The simulated flood (`byzantine/lanes.rs`) | The test was right; the fault forked its own lane, which was not its purpose. | Yes. Seeds and limits are unchanged, and the flood is stronger. Forks have their own test. The floods of `Framing` (`is_flood`, but not in `FLOODS`) lack the change, and can presumably still close their own lane. |
+| `draft_a_locked_sale_only_at_the_checked_version` | Yes. It required both `v` and `v + 2` to pass, which admits a stale version. | Stricter: one of six versions passes, among them both at a distance of 2. It breaks callers that added 2, which CHANGELOG.md lists. No case has two steps on one receipt. |
+| The upgrade test removes `cosigners` | Outdated: no release recorded that field. | Yes, for every recorded field. Nothing checks the `cosigners` derived from blocks of 0.3.0; only `delegates.rs` checks new ones. |
+| Version 5 in `export_version_proposals_disk_and_memory`; `created` in the repeated submission | Outdated; the second had required the omission that was a bug. | Yes; the second is stricter. |
+| Fixture `restart/report.json` | Outdated: the format has three more fields. | Yes. The old file is kept as `restart-0.3.0/report.json`, and must give the same document. |
+| `stored_data.rs`, `predictions/`, `failover/main.rs`, `test_return_files_that_verify_offline`, the witness model, `mock.rs`, `drop_final_proposal` | No. | Only additions or moved code. |
