@@ -659,6 +659,7 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [Blocks from a peer end the retry of a replay](bugs/sync/peer-blocks-end-replay-retry.md)
 - [Pruning removed the blocks of an unsigned period](bugs/sync/pruning-passes-unsigned-periods.md)
 - [An executed request was never acknowledged under pruning](bugs/sync/pruning-quorum-lacks-unsigned-block.md)
+- [An operator that rebuilt after a partition lacked a checkpoint 10 s later](bugs/sync/rebuild-after-partition-misses-a-checkpoint.md)
 - [A rebuild forgot the voted blocks and a conflict](bugs/sync/rebuild-forgets-voted-blocks.md)
 - [A rebuild never ended if copying its own chunks was slow](bugs/sync/slow-chunk-reuse-never-finishes.md)
 - [A slow rebuild never finished](bugs/sync/slow-rebuild-never-finishes.md)

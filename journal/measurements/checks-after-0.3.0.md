@@ -21,3 +21,4 @@ The five scripts of slow needed operators were not run; nothing was changed for 
 ## Simulator
 
 At b0e28014, the 3,000 seeds of CI and 3,000 fresh ones of all ranges passed.
+At aa8cb63f, those of CI passed, and 19,999 of 20,000 fresh ones: 2,800 in each range of scenarios, and 1,200 in each of schedules. [One failed](../bugs/sync/rebuild-after-partition-misses-a-checkpoint.md).
