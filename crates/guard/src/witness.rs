@@ -257,6 +257,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: a start without the initial log makes it distrusted")]
+    fn trust_initial_log_after_a_reboot_and_a_start_without_it() {
+        let (logged, witnessed) = (SafetyState::default(), build_lost_vote_state());
+        let state = select_vote_state(Some(logged), Some(witnessed)).unwrap();
+        assert!(
+            !state.is_vote_log_incomplete,
+            "known issue: a start without the initial log makes it distrusted"
+        );
+    }
+
+    #[test]
     fn trust_log_again_after_a_start_without_it_only_if_it_has_the_last_vote() {
         let (old, last) = (build_state(2), build_state(3));
         let enter_view = |mut state: SafetyState| {
