@@ -16,3 +16,5 @@ The same follows such a start directly after `restart apply`. Nothing is lost.
 A model that tested the later fixes found the same for founders that reboot after `init` and start once without the volume. No key is generated, and no restart document is possible yet.
 That is a regression of 198c8280, which stores the lost state in the witness: the initial log has the same last vote, so the witness's flag wins. It is open, and no fix was tried.
 Preferring any log to exactly that state should suffice, but needs the model check. `trust_initial_log_after_a_reboot_and_a_start_without_it` is expected to fail.
+
+That model also found that a confirmation between such a start and the next one is dropped when the log returns, so administrators must repeat it. That is the intended rule, which the manual now states.
