@@ -142,6 +142,7 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [Memory](measurements/memory.md)
 - [Searches of the model checks](measurements/model-check-searches.md)
 - [Model check of the consensus rules](measurements/model-check.md)
+- [Needed slow operators on 100 machines](measurements/needed-slow-operators-on-100-machines.md)
 - [100 operators on one machine](measurements/one-machine.md)
 - [Packets on the slowest machine](measurements/packets.md)
 - [Comparing with peers](measurements/peer-benchmarks.md)
