@@ -163,10 +163,8 @@ impl Call {
                     Some(id) => vec![id],
                     None => self.parse_body::<ReceiptsRequest>(&self.body)?.receipts,
                 };
-                let (frontend, period) = (self.frontend.take()?, get_stale_period(age_ms));
-                let forge_proof = move || forge_stale_block_proof(&frontend, &ids, period);
-                let proof = tokio::task::spawn_blocking(forge_proof).await.ok()?;
-                Some(self.encode_body(&proof)?.into_response())
+                self.forge_stale_block(ids, get_stale_period(age_ms), query.nonce)
+                    .await
             }
             (ApiForgery::DroppedNonce, Some(_)) => {
                 let wait_ms = query
@@ -196,6 +194,32 @@ impl Call {
             }
             _ => Some(self.call_api().await),
         }
+    }
+
+    /// Proves `ids` in the newest signed block that ends a period up to `period`. Only blocks with
+    /// results are signed, so there may be none. A read with a `nonce` then gets a block without it.
+    async fn forge_stale_block(
+        mut self,
+        ids: Vec<ReceiptId>,
+        period: Period,
+        nonce: Option<Nonce>,
+    ) -> Option<Response> {
+        let frontend = self.frontend.take();
+        let forge_proof = move || {
+            let frontend = frontend?;
+            let mut periods = (0..PROOF_PERIOD_COUNT).map(|age| Period(period.0 - age));
+            periods.find_map(|period| forge_stale_block_proof(&frontend, &ids, period))
+        };
+        let proof = tokio::task::spawn_blocking(forge_proof).await.ok()?;
+        if proof.is_none() && nonce.is_some() {
+            let uri = format!("{}?min_height=0", self.parts.uri.path());
+            self.parts.uri = uri.parse().ok()?;
+            let response = self.call_api().await;
+            if response.status().is_success() {
+                return Some(response);
+            }
+        }
+        Some(self.encode_body(&proof)?.into_response())
     }
 
     async fn call_api(&self) -> Response {
@@ -378,6 +402,16 @@ mod tests {
         assert_eq!(answer, format!("/v1/proofs/block?nonce={other}"));
         let answer = call_faulty_api(ApiForgery::DroppedNonce, &uri, Vec::new()).await;
         assert_eq!(decode::<Option<BlockProof>>(&answer).unwrap(), None);
+    }
+
+    #[tokio::test]
+    async fn ignore_the_nonce_if_no_period_ends_with_a_signed_block() {
+        let uri = format!("/v1/proofs/block?nonce={}", Nonce([0x0f; 32]));
+        let body = encode(&ReceiptsRequest {
+            receipts: vec![ReceiptId(7)],
+        });
+        let answer = call_faulty_api(ApiForgery::StaleBlock { age_ms: 0 }, &uri, body).await;
+        assert!(answer.starts_with(b"/v1/proofs/block?min_height=0"));
     }
 
     #[tokio::test]
