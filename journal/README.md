@@ -416,6 +416,7 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [The import cache outlived a declared loss](bugs/csv/issued-cache-after-loss.md)
 - [A row with a line break above the header was skipped](bugs/csv/multiline-row-above-header.md)
 - [One mistyped quantity rescaled a column](bugs/csv/one-quantity-rescales-column.md)
+- [`import` refused ordinary books as having a total](bugs/csv/ordinary-books-look-like-totals.md)
 - [`1001` and `#1001` were two receipts](bugs/csv/other-spelling-issues-twice.md)
 - [A thousands separator in a receipt id shifted a row](bugs/csv/receipt-id-shifts-row.md)
 - [A round total of two rows imported as a receipt](bugs/csv/round-total-of-two-rows.md)
@@ -676,6 +677,7 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [Four simulator tests passed only with their seeds](bugs/tests/load-tests-depend-on-their-seeds.md)
 - [A simulated flood forked its own lane by accident](bugs/tests/simulated-flood-forks-its-lane.md)
 - [A simulated read never learned of the next committee](bugs/tests/simulated-read-keeps-replaced-operators.md)
+- [The operators of `stale_block` sometimes told no lie](bugs/tests/stale-block-liar-did-not-lie.md)
 - [A test opened two proposals of one operator within a second](bugs/tests/test-exceeds-proposal-rate.md)
 - [A test failed by chance before its first assertion](bugs/tests/test-kills-before-first-manifest.md)
 - [A test proposed a change for an outdated roster](bugs/tests/test-proposes-outdated-roster.md)

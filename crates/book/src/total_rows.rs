@@ -3,6 +3,7 @@
 //! A sum alone identifies none, because a long book has many loads of 25, 25 and 50 t. The row must
 //! also have the position of a total, or a receipt number that is unlike the others. Equal round
 //! lots are ordinary, so their sum counts only at an end of the file or in a series of subtotals.
+//! A long book has thousands of such positions, so there the sum must also be improbable as a load.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,6 +16,17 @@ const TOTAL_WORDS: [&str; 4] = ["total", "totals", "subtotal", "sum"];
 /// A contracted lot, such as 25 t or 1,200 bu, has at most this many significant digits. A total is
 /// rounded to no fewer.
 const ROUND_DIGIT_COUNT: usize = 2;
+
+/// Two quantities are similar if they differ by at most one part in this many.
+const SIMILARITY_DIVISOR: u128 = 5;
+/// A quantity is an ordinary load only if the book has at least this many similar ones.
+const MIN_SIMILAR_COUNT: usize = 3;
+/// A sum is improbable if similar loads would match one in fewer than one of this many books.
+const BOOKS_PER_COINCIDENCE: u128 = 1_000;
+
+/// Returns the lines of the rows that have the position and the quantity of a total. A row whose
+/// line is in the set counts as a load.
+type SumFinder<'a> = &'a dyn Fn(&BTreeSet<usize>) -> Vec<usize>;
 
 /// A row as a spreadsheet adds it.
 #[derive(Clone, Copy)]
@@ -129,17 +141,48 @@ fn compute_nominal_mass(entry: &Entry) -> Mass {
 /// Returns the lines of the `rows` that look like totals or subtotals.
 /// Unless `is_complete`, the file has further rows, which are malformed.
 pub(crate) fn find_sum_lines(rows: &[Row<Entry>], is_complete: bool) -> BTreeSet<usize> {
-    let finders = [
-        find_unique_sum_lines,
-        find_subtotal_lines,
-        find_section_sum_lines,
-        find_group_sum_lines,
+    let finders: [SumFinder; 3] = [
+        &|_| find_outer_sum_lines(rows, is_complete),
+        &|load_lines| find_section_sum_lines(rows, load_lines),
+        &|load_lines| find_group_sum_lines(rows, load_lines),
     ];
-    finders
-        .into_iter()
-        .flat_map(|find_lines| find_lines(rows))
-        .chain(find_outer_sum_lines(rows, is_complete))
-        .collect()
+    let candidates = finders.map(|find_lines| find_lines(&BTreeSet::new()));
+    let load_lines = find_load_lines(rows, &candidates.iter().flatten().copied().collect());
+    let mut lines = BTreeSet::from_iter(find_unique_sum_lines(rows));
+    lines.extend(find_subtotal_lines(rows));
+    for (find_lines, candidates) in finders.into_iter().zip(candidates) {
+        // In a book with subtotals, the small ones resemble loads.
+        if candidates.iter().any(|line| !load_lines.contains(line)) {
+            lines.extend(candidates);
+        }
+        // A load that equals a sum by chance would hide the total that includes it.
+        let others = find_lines(&load_lines).into_iter();
+        lines.extend(others.filter(|line| !load_lines.contains(line)));
+    }
+    lines
+}
+
+/// Returns the lines of the `rows` that equal a sum by chance, if at all: the rows outside
+/// `candidate_lines` have enough similar quantities. Each of those matches a sum with a probability
+/// of about its rounding interval divided by its mass.
+fn find_load_lines(rows: &[Row<Entry>], candidate_lines: &BTreeSet<usize>) -> BTreeSet<usize> {
+    let convert_mass = |mass: Mass| u128::from(mass.round_up_to_grams().unwrap_or(u64::MAX));
+    let loads = (rows.iter()).filter(|row| !candidate_lines.contains(&row.line));
+    let mut load_grams =
+        Vec::from_iter(loads.map(|row| convert_mass(compute_nominal_mass(&row.value))));
+    load_grams.sort_unstable();
+    let is_load = |row: &&Row<Entry>| {
+        let summand = Summand::new(&row.value);
+        let grams = convert_mass(summand.mass);
+        let margin = grams / SIMILARITY_DIVISOR;
+        let similar_count = load_grams.partition_point(|other| *other <= grams + margin)
+            - load_grams.partition_point(|other| *other < grams - margin)
+            - usize::from(!candidate_lines.contains(&row.line));
+        let interval_grams = 2 * convert_mass(summand.tolerance);
+        similar_count >= MIN_SIMILAR_COUNT
+            && similar_count as u128 * interval_grams * BOOKS_PER_COINCIDENCE >= grams
+    };
+    rows.iter().filter(is_load).map(|row| row.line).collect()
 }
 
 /// Returns the lines of the first and the last row, of the file and of each commodity, if it is the
@@ -169,13 +212,13 @@ fn find_outer_sum_lines(rows: &[Row<Entry>], is_complete: bool) -> Vec<usize> {
 
 /// Returns the lines of two or more rows with any number, each the total of the rows since
 /// the previous one, and of a grand total that follows them.
-fn find_section_sum_lines(rows: &[Row<Entry>]) -> Vec<usize> {
+fn find_section_sum_lines(rows: &[Row<Entry>], load_lines: &BTreeSet<usize>) -> Vec<usize> {
     let (mut lines, mut section_sum, mut subtotal_sum) =
         (Vec::new(), Sum::default(), Sum::default());
     for row in rows {
         let summand = Summand::new(&row.value);
         let mass = summand.mass;
-        if section_sum.is_rounded_total(summand) {
+        if !load_lines.contains(&row.line) && section_sum.is_rounded_total(summand) {
             lines.push(row.line);
             subtotal_sum.add_mass(mass);
             section_sum = Sum::default();
@@ -190,11 +233,12 @@ fn find_section_sum_lines(rows: &[Row<Entry>]) -> Vec<usize> {
 
 /// Returns the lines of the rows that are the total of a group directly above them. A group starts
 /// at the first row or after a total, or where the commodity, the holder or the date changes.
-fn find_group_sum_lines(rows: &[Row<Entry>]) -> Vec<usize> {
+fn find_group_sum_lines(rows: &[Row<Entry>], load_lines: &BTreeSet<usize>) -> Vec<usize> {
     let (mut lines, mut sums) = (Vec::new(), [Sum::default(); 4]);
     for (index, row) in rows.iter().enumerate() {
         let (entry, summand) = (&row.value, Summand::new(&row.value));
-        if (sums.iter()).any(|sum| sum.lot_mass.is_none() && sum.is_rounded_total(summand)) {
+        let is_total = |sum: &Sum| sum.lot_mass.is_none() && sum.is_rounded_total(summand);
+        if !load_lines.contains(&row.line) && sums.iter().any(is_total) {
             lines.push(row.line);
             sums = Default::default();
             continue;
