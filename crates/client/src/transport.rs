@@ -14,7 +14,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use tokio::{sync::Semaphore, time::Instant};
 use vidalia_types::{
     Hash,
-    api::{BINARY_CONTENT_TYPE, ErrorResponse, RegistryMirror},
+    api::{BINARY_CONTENT_TYPE, ErrorResponse, LAGGING_HEADER, RegistryMirror},
     hash_parts,
     limits::MAX_OPERATORS,
     signed_answer::{AnswerSignature, NONCE_PARAMETER, hash_call},
@@ -128,6 +128,8 @@ pub(crate) struct Reply {
     /// No later than the operator received the call.
     pub sent_at: Instant,
     pub retry_after: Option<Duration>,
+    /// Whether the response has `LAGGING_HEADER`.
+    pub is_lagging: bool,
     /// The `Date` header as a Unix time.
     pub date_ms: Option<u64>,
 }
@@ -280,6 +282,7 @@ impl Transport {
             statement,
             sent_at,
             retry_after,
+            is_lagging: response.headers().contains_key(LAGGING_HEADER),
             date_ms,
         })
     }

@@ -413,6 +413,140 @@ fn make_few_calls_to_failing_operators_while_the_others_refuse() {
     );
 }
 
+/// 1,000 writes a second for 20 s. No lane commits from 4 to 6.5 s, and from 4 s on a third of the operators
+/// answer with `faulty_events`. Each other lane serves a write in 55 ms, and refuses a backlog above 600 ms.
+fn run_stalled_lanes(faulty_events: impl Fn(usize) -> Vec<(u64, Event)>) -> Report {
+    let backlogs_ms = RefCell::new([0u64; 100]);
+    run_writes(20_000, &|operator, now_ms, _| {
+        if operator < 33 && now_ms >= 4_000 {
+            return faulty_events(operator);
+        }
+        let backlog_ms = &mut backlogs_ms.borrow_mut()[operator];
+        let start_ms = if (4_000..6_500).contains(&now_ms) {
+            6_500
+        } else {
+            now_ms
+        };
+        if *backlog_ms > start_ms + 600 {
+            return answer_after(operator, ROUND_TRIP_MS, CallResult::RetryAfter(1_000));
+        }
+        *backlog_ms = start_ms.max(*backlog_ms) + 55;
+        answer_after(operator, *backlog_ms - now_ms + 700, CallResult::Accepted)
+    })
+}
+
+#[test]
+fn wait_for_full_lanes_instead_of_calling_silent_operators() {
+    let report =
+        run_stalled_lanes(|operator| vec![(12_000, Event::Finish(operator, CallResult::Failed))]);
+    // 1,320 calls precede the fault.
+    let call_count = report
+        .calls
+        .iter()
+        .filter(|operator| **operator < 33)
+        .count();
+    let p99_ms = report.durations_ms[19_800];
+    assert!(
+        call_count <= 2_300 && p99_ms <= 3_700,
+        "{call_count} calls; p99 {p99_ms} ms"
+    );
+}
+
+#[test]
+fn keep_full_lanes_busy_until_the_backlog_has_drained() {
+    let report = run_stalled_lanes(|operator| {
+        answer_after(operator, ROUND_TRIP_MS, CallResult::RetryAfter(1_000))
+    });
+    let (call_count, p99_ms) = (report.calls.len(), report.durations_ms[19_800]);
+    assert!(
+        call_count <= 24_000 && p99_ms <= 3_600,
+        "{call_count} calls; p99 {p99_ms} ms"
+    );
+}
+
+#[test]
+fn call_no_failed_operator_after_many_refusals_of_answering_ones() {
+    let mut pool = Pool::new(10, 640, 1);
+    for operator in 0..10 {
+        let mut write = Attempts::new(Plan {
+            first_operator: Some(operator),
+            ..build_plan(Traffic::Write, 0)
+        });
+        write.poll_calls(&mut pool, 0);
+        let result = if operator < 3 {
+            CallResult::Failed
+        } else {
+            CallResult::Accepted
+        };
+        write.record_head(&mut pool, 10, operator);
+        write.finish_call(&mut pool, 10, operator, result);
+    }
+    let (mut write, mut called) = (Attempts::new(build_plan(Traffic::Write, 0)), Vec::new());
+    for now_ms in (10..2_000).step_by(10) {
+        for operator in write.poll_calls(&mut pool, now_ms).0 {
+            write.finish_call(&mut pool, now_ms, operator, CallResult::RetryAfter(1_000));
+            called.push(operator);
+        }
+    }
+    assert!(
+        called.len() > 10 && called.iter().all(|operator| *operator >= 3),
+        "{called:?}"
+    );
+}
+
+/// Operators below `lagging_count` refuse every call until `end_ms`.
+fn build_lagging_model(
+    lagging_count: usize,
+    end_ms: u64,
+) -> impl Fn(usize, u64, Plan) -> Vec<(u64, Event)> {
+    move |operator, now_ms, _| match operator < lagging_count && now_ms < end_ms {
+        true => answer_after(operator, ROUND_TRIP_MS, CallResult::Lagging),
+        false => answer_after(operator, COMMIT_MS, CallResult::Accepted),
+    }
+}
+
+const SHED_TRAFFIC: [Traffic; 4] = [
+    Traffic::Write,
+    Traffic::Block,
+    Traffic::Nonce,
+    Traffic::Proof,
+];
+
+#[test]
+fn send_no_kind_of_call_to_a_lagging_operator_for_4_seconds() {
+    let plans = build_steady_plans(&SHED_TRAFFIC, 4, 3_000, 100);
+    let report = run_exchanges(
+        Pool::new(100, 12_800, 1),
+        &plans,
+        &build_lagging_model(10, u64::MAX),
+    );
+    let (refused_count, max_ms) = (
+        report.calls.len() - plans.len(),
+        report.durations_ms[11_999],
+    );
+    assert!(
+        refused_count <= 100 && max_ms <= COMMIT_MS + 3 * ROUND_TRIP_MS,
+        "{refused_count} calls; {max_ms} ms"
+    );
+}
+
+#[test]
+fn use_all_operators_again_one_second_after_all_have_lagged() {
+    let plans = build_steady_plans(&[Traffic::Write], 10, 400, 10);
+    let report = run_exchanges(
+        Pool::new(10, 12_800, 1),
+        &plans,
+        &build_lagging_model(10, 500),
+    );
+    assert!(
+        report.durations_ms[399] <= 2_200,
+        "{}",
+        report.durations_ms[399]
+    );
+    let last_calls = &report.calls[report.calls.len() - 10..];
+    assert_eq!(last_calls, Vec::from_iter(0..10));
+}
+
 #[test]
 fn copy_few_writes_while_all_take_seconds() {
     for median_ms in [3_000, 4_500] {
@@ -846,9 +980,11 @@ fn record_breaker_scenario() -> Value {
     })
 }
 
-/// Over 64 writes wait for the end of a refusal.
+/// Over 128 writes wait for the end of a refusal.
 fn record_queue_scenario() -> Value {
-    let plans = Vec::from_iter((0..70).map(|index| build_plan(Traffic::Write, index)));
+    let plans = Vec::from_iter(
+        (0..140).map(|index| build_plan(Traffic::Write, index / 2 + 90 * u64::from(index >= 8))),
+    );
     record_scenario(4, 400, &plans, 0, &|operator, now_ms, _| match now_ms {
         ..100 => answer_after(operator, 90, CallResult::RetryAfter(100)),
         _ => answer_after(operator, 90, CallResult::Accepted),
@@ -935,6 +1071,17 @@ fn record_slow_scenario(slow_traffic: Traffic, delay_ms: u64) -> Value {
     )
 }
 
+fn record_lagging_scenario(lagging_count: usize) -> Value {
+    let plans = build_steady_plans(&SHED_TRAFFIC, 400, 14, 7);
+    record_scenario(
+        7,
+        400,
+        &plans,
+        0,
+        &build_lagging_model(lagging_count, 4_500),
+    )
+}
+
 /// Answers take ever longer, and operator 0 fails.
 fn record_saturated_scenario() -> Value {
     let plans = build_steady_plans(&[Traffic::Write], 300, 40, 2);
@@ -958,7 +1105,9 @@ fn match_shared_vectors() {
         record_slow_scenario(Traffic::Write, 300),
         record_saturated_scenario(),
         record_slow_scenario(Traffic::Block, 150),
-        record_slow_scenario(Traffic::Nonce, 2_000)
+        record_slow_scenario(Traffic::Nonce, 2_000),
+        record_lagging_scenario(2),
+        record_lagging_scenario(5)
     ]);
     let path = concat!(
         env!("CARGO_MANIFEST_DIR"),

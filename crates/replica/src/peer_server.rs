@@ -3,7 +3,8 @@
 //! A live operator may need the newest blocks for its next share, so requests for those have a
 //! budget of their own and normal priority. Everything else has low priority, and former operators
 //! cannot use the budgets of current ones. All budgets and the responses of consensus also share one
-//! rate, so that peers cannot add them up.
+//! rate, so that peers cannot add them up. A saturated operator serves little state: a quorum may need its
+//! CPU time, and no thread priority covers the packets.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +15,7 @@ use vidalia_sync::{
     Item, ServingQueue, SyncServer,
     catch_up::{self, CatchUpLimits, CatchUpServer},
 };
-use vidalia_types::{Job, OperatorId, Queue};
+use vidalia_types::{Job, OperatorId, Queue, TokenBucket};
 
 use crate::Message;
 
@@ -28,6 +29,10 @@ const FORMER_RATE_DIVISOR: u64 = 4;
 /// Each peer is guaranteed this many equal shares of the total rate. From two thirds of the
 /// committee, that is more than the total rate of one server.
 const GUARANTEED_SHARE_COUNT: u64 = 2;
+/// After a saturation, the rate of state sync is that of `Budget::Bulk` divided by at most this, and
+/// returns to it linearly within `RECOVERY_MS`.
+const MAX_SYNC_RATE_DIVISOR: u64 = 16;
+const RECOVERY_MS: u64 = 30_000;
 /// Rate at which a former operator is told the committed height.
 const HEIGHT_REPORTS_PER_SECOND: u64 = 2;
 /// Exceeds the encoded size of every honest request, and bounds the memory of the queues.
@@ -40,6 +45,11 @@ pub(crate) enum Request {
 }
 
 impl Request {
+    /// Returns whether this asks for state or old history, which any operator serves and no round awaits.
+    fn is_deferrable(&self) -> bool {
+        matches!(self, Self::Sync(vidalia_sync::Message::Request(_)))
+    }
+
     fn needs_archive(&self, log: &LogReader) -> bool {
         match *self {
             Self::CatchUp(
@@ -86,6 +96,7 @@ pub(crate) struct Response {
     pub message: Option<Message>,
     pub read_bytes: usize,
     budget: Budget,
+    is_deferrable: bool,
 }
 
 pub(crate) struct PeerServer {
@@ -94,6 +105,9 @@ pub(crate) struct PeerServer {
     log: LogReader,
     queues: BTreeMap<Budget, ServingQueue<Request>>,
     shared_rate: SharedRateLimiter<Option<OperatorId>>,
+    /// Of deferrable requests. It is charged only within `RECOVERY_MS` of `saturated_ms`.
+    sync_rate: TokenBucket,
+    saturated_ms: Option<u64>,
     /// The time of the last `start_jobs`, at which responses are charged.
     polled_ms: u64,
     height_reports: RateLimiter<OperatorId>,
@@ -129,6 +143,8 @@ impl PeerServer {
                 .map(|(budget, rate)| (budget, ServingQueue::new(rate)))
                 .into(),
             shared_rate: SharedRateLimiter::new(total_rate, share_rate),
+            sync_rate: TokenBucket::new(bulk_rate, bulk_rate.div_ceil(10)),
+            saturated_ms: None,
             polled_ms: 0,
             height_reports: RateLimiter::new(HEIGHT_REPORTS_PER_SECOND, 1),
         }
@@ -172,12 +188,14 @@ impl PeerServer {
                 Budget::Recent => Queue::Verify,
                 Budget::Bulk | Budget::Former | Budget::Archive => Queue::Transfer,
             };
-            let mut is_eligible = |peer| {
-                may_respond(peer)
+            let mut is_eligible = |peer, request: &Request| {
+                (!request.is_deferrable() || self.sync_rate.try_take(now_ms, 0))
+                    && may_respond(peer)
                     && (self.shared_rate).check_budget(now_ms, budget.get_share_key(peer))
             };
             while let Some((peer, request)) = requests.try_start_request(now_ms, &mut is_eligible) {
                 let needs_archive = request.needs_archive(&self.log);
+                let is_deferrable = request.is_deferrable();
                 let mut job = match request {
                     Request::CatchUp(request) => {
                         (self.catch_up.build_job(queue, request)).map(|result| {
@@ -196,6 +214,7 @@ impl PeerServer {
                         message,
                         read_bytes,
                         budget,
+                        is_deferrable,
                     })
                 }));
             }
@@ -213,7 +232,20 @@ impl PeerServer {
         }
     }
 
+    /// Records that consensus lacks CPU or disk time at `now_ms`.
+    pub fn record_saturation(&mut self, now_ms: u64) {
+        self.saturated_ms = Some(now_ms);
+    }
+
     pub fn finish_job(&mut self, response: &Response) {
+        let elapsed_ms = (self.saturated_ms).map(|time_ms| self.polled_ms.saturating_sub(time_ms));
+        if let Some(elapsed_ms) =
+            elapsed_ms.filter(|ms| response.is_deferrable && *ms < RECOVERY_MS)
+        {
+            let elapsed_ms = elapsed_ms.max(RECOVERY_MS / MAX_SYNC_RATE_DIVISOR);
+            (self.sync_rate)
+                .charge((response.read_bytes as u64 * RECOVERY_MS / elapsed_ms) as usize);
+        }
         let key = response.budget.get_share_key(response.peer);
         (self.shared_rate).charge_tokens(self.polled_ms, key, response.read_bytes);
         (self.queues.entry(response.budget))
@@ -341,6 +373,38 @@ mod tests {
             "{total_rate}"
         );
         assert!(served_bytes[0] / 60 >= 400_000, "{served_bytes:?}");
+        Ok(())
+    }
+
+    #[test]
+    fn serve_little_state_after_a_saturation_but_all_blocks() -> StorageResult<()> {
+        const RESPONSE_BYTES: usize = 200_000;
+        let (start, end) = (Height(1), Height(2));
+        let item = Item::ExecutionHashes { start, end };
+        // By 10 s: those of 33 rebuilding peers, and of one that catches up.
+        let (mut server, mut served_bytes) = (build_server(100, None)?, [[0; 2]; 6]);
+        for now_ms in (0..60_000).step_by(5) {
+            if (10_000..20_000).contains(&now_ms) {
+                server.record_saturation(now_ms);
+                server.push_request(OperatorId(33), false, build_request(1));
+            }
+            for peer in (0..33).map(OperatorId) {
+                let request = Request::Sync(vidalia_sync::Message::Request(item));
+                server.push_request(peer, false, request);
+            }
+            for job in server.start_jobs(now_ms, |_| true) {
+                let response = Response {
+                    read_bytes: RESPONSE_BYTES,
+                    ..job.run()?
+                };
+                let peer_index = usize::from(response.peer.0 == 33);
+                served_bytes[now_ms as usize / 10_000][peer_index] += RESPONSE_BYTES;
+                server.finish_job(&response);
+            }
+        }
+        let rates = served_bytes.map(|bytes| bytes.map(|byte_count| byte_count / 10_000_000));
+        assert_eq!(rates.map(|[state, _]| state), [19, 1, 3, 10, 16, 19]);
+        assert!(rates[1][1] >= 17, "{rates:?}");
         Ok(())
     }
 

@@ -574,6 +574,9 @@ impl Core for Replica {
             _ => true,
         };
         self.host.server.sync.remembered_id = self.host.guard.get_remembered_id();
+        if self.host.frontend.is_saturated() {
+            self.host.server.record_saturation(now.monotonic_ms);
+        }
         for job in self.host.server.start_jobs(now.monotonic_ms, may_respond) {
             self.host.run_job(job, CompletionKind::Served);
         }

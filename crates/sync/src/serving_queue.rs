@@ -65,16 +65,18 @@ impl<R: PartialEq> ServingQueue<R> {
         }
     }
 
-    /// Returns the next request that the budget allows, of a client for which `is_eligible` holds.
+    /// Returns the next request that the budget allows, for which and whose client `is_eligible` holds.
     /// `finish_request` must follow.
     pub fn try_start_request(
         &mut self,
         now_ms: u64,
-        mut is_eligible: impl FnMut(OperatorId) -> bool,
+        mut is_eligible: impl FnMut(OperatorId, &R) -> bool,
     ) -> Option<(OperatorId, R)> {
         let free_slot_count = self.free_slot_count.checked_sub(1)?;
         let (from, client) = (self.clients.iter_mut())
-            .filter(|(from, client)| !client.requests.is_empty() && is_eligible(**from))
+            .filter(|(from, client)| {
+                (client.requests.front()).is_some_and(|request| is_eligible(**from, request))
+            })
             .min_by_key(|(_, client)| (client.charged_bytes, client.total_bytes))
             .filter(|_| self.rate_limit.try_take(now_ms, REQUEST_COST_BYTES))?;
         self.current_charge = client.charged_bytes;

@@ -34,6 +34,8 @@ use crate::{
 /// `POST /v1/receipts`, `/v1/proofs` and `/v1/requests/batch`. The binary body of a batch
 /// submission is a batch payload (`append_request`).
 pub const BINARY_CONTENT_TYPE: &str = "application/octet-stream";
+/// Marks the refusal of an operator that is behind the others, so that a client prefers those.
+pub const LAGGING_HEADER: &str = "vidalia-lagging";
 /// Largest body of an HTTP request.
 pub const MAX_BODY_BYTES: usize = 1024 * 1024;
 /// Most requests in one batch submission.

@@ -60,6 +60,8 @@ async function readBody(
 export interface RawResponse {
   readonly status: number;
   readonly content: Uint8Array;
+  /** Whether the operator states that it is behind the others. */
+  readonly isLagging: boolean;
   /** The time of `performance.now` at the end of `content`. */
   readonly receivedAtMs: number;
 }
@@ -82,7 +84,8 @@ export async function fetchResponse(
   // Node.js frees the connection in the next turn of its event loop. An earlier call opens another.
   const { setImmediate } = globalThis as { setImmediate?: (callback: () => void) => void };
   if (setImmediate) await new Promise<void>((resolve) => setImmediate(resolve));
-  return { status: response.status, content, receivedAtMs };
+  const isLagging = response.headers.has("vidalia-lagging");
+  return { status: response.status, content, isLagging, receivedAtMs };
 }
 
 /** Returns the JSON response to a GET, or to a POST of `body`. */

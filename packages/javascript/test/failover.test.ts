@@ -2,8 +2,9 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 
+import { FailoverDriver } from "../src/failover/driver.js";
 import { Attempts, type CallResult } from "../src/failover/policy.js";
-import { Pool, type Traffic } from "../src/failover/pool.js";
+import { Operator, Pool, type Traffic } from "../src/failover/pool.js";
 
 interface Vectors {
   operator_count: number;
@@ -75,4 +76,18 @@ test("retry the only answering operator before the timeout", () => {
 test("make the same failover decisions as the shared vectors", () => {
   const text = readFileSync(new URL("../../vectors/failover.json", import.meta.url), "utf8");
   (JSON.parse(text) as Vectors[]).forEach(replayScenario);
+});
+
+test("record a lag only for a refusal with the header", async (context) => {
+  const recordLag = context.mock.method(Operator.prototype, "recordLag");
+  const body = '{"code":"overloaded","message":""}';
+  const responses = [
+    new Response(body, { status: 429, headers: { "vidalia-lagging": "1" } }),
+    new Response(body, { status: 429 }),
+    new Response("true"),
+  ];
+  context.mock.method(globalThis, "fetch", () => Promise.resolve(responses.shift()));
+  const driver = new FailoverDriver(["http://operator.invalid"], 20_000, () => undefined, []);
+  assert.equal(await driver.runExchange({ path: "/", acceptResponse: (value) => value }), true);
+  assert.equal(recordLag.mock.callCount(), 1);
 });

@@ -54,6 +54,7 @@ def build_acknowledgment(text: str) -> Reply:
 
 NOT_READY = build_refusal("not_ready")
 """The first reply of an operator that must answer after the others, whatever the order."""
+LAGGING: Reply = 429, json.dumps({"code": "overloaded", "message": "behind"})
 
 
 def report_time(unix_ms: int) -> Routes:
@@ -97,6 +98,8 @@ def start_operator(
             with suppress(ConnectionError):
                 self.send_response_only(reply[0])
                 self.send_header("content-encoding", "gzip")
+                if reply == LAGGING:
+                    self.send_header("vidalia-lagging", "1")
                 self.end_headers()
                 is_batch = "/requests/batch" in self.path and reply[0] < 400
                 body = (f'{{"results":[{reply[1]}]}}' if is_batch else reply[1]).encode()

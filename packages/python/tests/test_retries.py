@@ -1,5 +1,12 @@
+from contextlib import ExitStack
+from unittest.mock import patch
+
+import pytest
+
+from mock_operators import LAGGING, Reply, start_operator
+from vidalia.failover.driver import Exchange, FailoverDriver
 from vidalia.failover.policy import Attempts, Plan
-from vidalia.failover.pool import Pool
+from vidalia.failover.pool import Operator, Pool
 
 
 def count_calls_to_first_operator(seed: int) -> int:
@@ -18,3 +25,13 @@ def count_calls_to_first_operator(seed: int) -> int:
 def test_retry_only_answering_operator_before_the_timeout() -> None:
     # A backoff takes at most 1.5 s, so 20 s have at least three rotations through four operators.
     assert min(map(count_calls_to_first_operator, range(2_000))) >= 4
+
+
+@pytest.mark.parametrize("reply", [LAGGING, (429, '{"code":"overloaded","message":"full"}')])
+def test_record_lag_only_for_refusal_with_the_header(reply: Reply) -> None:
+    with ExitStack() as stack, patch.object(Operator, "record_lag") as record_lag:
+        api_url = start_operator(stack, [reply, (200, "7")], None, {})
+        driver = FailoverDriver([api_url], [], 20, lambda _: None)
+        stack.callback(driver.close_connections)
+        assert driver.run_exchange(Exchange("/", lambda response, _: response)) == 7
+        assert record_lag.call_count == (reply == LAGGING)

@@ -270,6 +270,7 @@ impl Driver {
         started_at: Instant,
     ) -> (CallResult, Option<String>) {
         let retry_after = reply.as_ref().ok().and_then(|reply| reply.retry_after);
+        let is_lagging = reply.as_ref().is_ok_and(|reply| reply.is_lagging);
         match reply.map_or_else(Verdict::Invalid, |reply| {
             exchange.handle_reply(operator, reply)
         }) {
@@ -284,7 +285,10 @@ impl Driver {
                     statistics.refused_call_ms += started_at.elapsed().as_millis() as u64;
                 }
                 let delay = retry_after.unwrap_or(DEFAULT_RETRY_AFTER);
-                (CallResult::RetryAfter(delay.as_millis() as u64), Some(text))
+                match is_lagging {
+                    true => (CallResult::Lagging, Some(text)),
+                    false => (CallResult::RetryAfter(delay.as_millis() as u64), Some(text)),
+                }
             }
             Verdict::Invalid(text) => {
                 self.statistics.lock().failure_count += 1;

@@ -7,7 +7,7 @@ use std::{
 
 use serde::Serialize;
 
-use super::pool::{Phase, Pool, Traffic, retain_if_any};
+use super::pool::{Operator, Phase, Pool, Traffic, retain_if_any};
 
 /// Operators that a client without connections asks its first question.
 const COLD_CALL_COUNT: usize = 3;
@@ -32,8 +32,11 @@ const CHECK_INTERVAL_MS: u64 = 50;
 const IMMEDIATE_RETRY_COUNT: usize = 5;
 const MIN_BACKOFF_MS: u64 = 50;
 const MAX_BACKOFF_MS: u64 = 1_000;
-/// The backoff of a waiting write doubles for this many earlier ones.
-const WRITES_PER_BACKOFF_STEP: usize = 64;
+/// Waiting writes take the free calls in groups of this size.
+const WRITES_PER_GROUP: usize = 64;
+/// The backoff of a waiting write grows by about `MIN_BACKOFF_MS` for this many earlier ones. It must
+/// end before a busy client has sent those, because later writes leave the free calls to it.
+const WRITES_PER_BACKOFF_STEP: usize = 128;
 /// A faulty operator can send any `Retry-After`.
 const MAX_RETRY_AFTER_MS: u64 = 5_000;
 
@@ -68,6 +71,8 @@ pub enum CallResult {
     Pending,
     /// No reply, or one that no honest operator gives.
     Failed,
+    /// A transient refusal of an operator that is behind the others.
+    Lagging,
     /// A transient refusal, with its `Retry-After` in milliseconds.
     #[serde(untagged)]
     RetryAfter(u64),
@@ -163,7 +168,7 @@ impl Attempts {
         if now_ms >= self.retry_at_ms
             && !(0..missing_count).all(|_| self.try_start_call(pool, now_ms, false).is_some())
         {
-            let exponent = self.enqueue_write(pool).unwrap_or(self.wait_count);
+            let exponent = self.find_queue_exponent(pool).unwrap_or(self.wait_count);
             if self.calls.iter().all(|call| call.late_at_ms <= now_ms) {
                 // An operator that lagged may answer differently now.
                 self.unconfirmed.clear();
@@ -202,13 +207,18 @@ impl Attempts {
         needed_count.saturating_sub(self.calls.iter().filter(|call| !call.is_replaced).count())
     }
 
-    /// Queues a write without a call or an answer, and returns its backoff exponent. The oldest writes
-    /// expire first, so they poll most often for the calls that operators admit.
+    /// Like `enqueue_write`, and returns the backoff exponent. The oldest writes expire first, so they
+    /// poll most often for the calls that operators admit.
+    fn find_queue_exponent(&self, pool: &mut Pool) -> Option<usize> {
+        Some((1 + self.enqueue_write(pool)? / WRITES_PER_BACKOFF_STEP).ilog2() as usize)
+    }
+
+    /// Queues a write without a call or an answer, and returns the number of earlier ones.
     fn enqueue_write(&self, pool: &mut Pool) -> Option<usize> {
         let is_waiting = self.calls.is_empty() && self.unconfirmed.is_empty();
         let sequence =
             (self.queue_sequence).filter(|_| self.plan.traffic == Traffic::Write && is_waiting)?;
-        Some(pool.write_queue.insert_sequence(sequence) / WRITES_PER_BACKOFF_STEP)
+        Some(pool.write_queue.insert_sequence(sequence))
     }
 
     /// Returns whether earlier writes wait for all free calls of `candidates`. Otherwise the many later
@@ -219,8 +229,9 @@ impl Attempts {
                 pool.operators[*index].admissions[Traffic::Write as usize].count_free_calls()
             })
             .fold(0, usize::saturating_add);
-        (self.enqueue_write(pool))
-            .is_some_and(|exponent| exponent * WRITES_PER_BACKOFF_STEP >= free_count)
+        (self.enqueue_write(pool)).is_some_and(|earlier_count| {
+            earlier_count - earlier_count % WRITES_PER_GROUP >= free_count
+        })
     }
 
     fn delay_retry(&mut self, pool: &mut Pool, now_ms: u64, exponent: usize) {
@@ -254,21 +265,31 @@ impl Attempts {
     }
 
     /// An exchange that needs only one honest operator waits for a trusted one, but only once while
-    /// others answer. False suspicions would otherwise overload the remaining operators.
+    /// others have answered since their failure. False suspicions would otherwise overload the remaining operators.
     fn list_operators(&self, pool: &Pool, now_ms: u64) -> Vec<usize> {
+        let (stage, since_ms) = (
+            (self.plan.traffic, Phase::Answer),
+            now_ms.saturating_sub(RECENT_ANSWER_MS),
+        );
+        // Full lanes refuse often. Their answers show that the trust in them does not mislead.
+        let is_reliable = |entry: &&Operator| {
+            entry.is_trusted(now_ms)
+                && (!self.ignores_health() || entry.has_passed(stage, since_ms))
+        };
         let needs_trust = !self.plan.needs_agreement
             && self.unconfirmed.is_empty()
-            && !self.ignores_health()
-            && pool.has_enough_trusted(now_ms);
+            && pool.operators[..pool.operator_count]
+                .iter()
+                .filter(is_reliable)
+                .count()
+                >= pool.get_agreement_count();
         let is_candidate = |index: &usize| {
             let operator = &pool.operators[*index];
             (!needs_trust
                 || operator.is_trusted(now_ms)
                 || (self.wait_count > 0
-                    && operator.has_passed(
-                        (self.plan.traffic, Phase::Answer),
-                        now_ms.saturating_sub(RECENT_ANSWER_MS),
-                    )))
+                    && operator.has_recovered
+                    && operator.has_passed(stage, since_ms)))
                 && self.is_available(pool, now_ms, *index)
         };
         Vec::from_iter((0..pool.operator_count).filter(is_candidate))
@@ -479,7 +500,7 @@ impl Attempts {
         let admission = &mut pool.operators[operator].admissions[self.plan.traffic as usize];
         match result {
             CallResult::Accepted | CallResult::Unconfirmed => {
-                admission.record_answer();
+                admission.record_answer(now_ms);
                 if self.plan.traffic == Traffic::Write {
                     // Another call or a copy may have committed the write, so a quick answer proves
                     // no speed, or only a little. Half of the timeout is the median latency.
@@ -504,6 +525,7 @@ impl Attempts {
                 admission.record_failed_call(now_ms);
                 pool.record_failure(now_ms, operator);
             }
+            CallResult::Lagging => pool.operators[operator].record_lag(now_ms, self.plan.traffic),
             CallResult::RetryAfter(delay_ms) => {
                 admission.record_refusal(now_ms + delay_ms.min(MAX_RETRY_AFTER_MS));
             }
@@ -520,7 +542,7 @@ impl Attempts {
         {
             // `Retry-After` paces the calls, and the oldest writes have the most refusals.
             let queue_exponent = match result {
-                CallResult::RetryAfter(_) => self.enqueue_write(pool),
+                CallResult::Lagging | CallResult::RetryAfter(_) => self.find_queue_exponent(pool),
                 _ => None,
             };
             self.delay_retry(pool, now_ms, queue_exponent.unwrap_or(exponent));

@@ -21,6 +21,10 @@ const NEAR_MARGIN_MS: u64 = 10;
 const MIN_SLOW_MARGIN_MS: u64 = 40;
 /// After a slow call, others of its kind prefer other operators for this long.
 const SLOW_DURATION_MS: u64 = 2_000;
+/// After a refusal of a lagging operator, calls of that kind pause for the first duration, and all calls
+/// prefer other operators for the second.
+const LAG_PAUSE_MS: u64 = 1_000;
+const LAG_DURATION_MS: u64 = 4_000;
 /// The least timeout of each `Phase`, and its timeout before any latency is known. A first head
 /// may follow a TLS handshake or the signing of a period.
 const MIN_TIMEOUTS_MS: [u64; 2] = [200, 500];
@@ -90,13 +94,18 @@ pub(super) struct Admission {
     /// operator when `retry_at_ms` passes.
     window: Option<usize>,
     retry_at_ms: u64,
+    /// The limit of `open_count` before `retry_at_ms`.
+    paused_window: usize,
     /// Failed calls since the last answer.
     failed_count: u32,
 }
 
 impl Admission {
     pub fn is_open(&self, now_ms: u64) -> bool {
-        self.retry_at_ms <= now_ms && self.count_free_calls() > 0
+        match now_ms < self.retry_at_ms {
+            true => self.open_count < self.paused_window,
+            false => self.count_free_calls() > 0,
+        }
     }
 
     /// Returns the further calls that the window allows; `usize::MAX` without a window.
@@ -109,8 +118,16 @@ impl Admission {
         self.window.is_some() && time_ms < self.retry_at_ms + BACKLOG_MS
     }
 
+    /// Until `retry_at_ms`, a call starts only in place of one that has ended. That keeps a full lane
+    /// full, whereas it would run empty without any call.
     pub fn record_refusal(&mut self, retry_at_ms: u64) {
-        (self.retry_at_ms, self.window) = (retry_at_ms, Some(self.open_count.max(MIN_WINDOW)));
+        self.pause_calls(retry_at_ms);
+        self.paused_window = self.open_count;
+    }
+
+    fn pause_calls(&mut self, retry_at_ms: u64) {
+        (self.retry_at_ms, self.paused_window) = (retry_at_ms, 0);
+        self.window = Some(self.open_count.max(MIN_WINDOW));
     }
 
     /// Repeated failures count as refusals. An operator that fails at once would otherwise get all calls
@@ -118,13 +135,14 @@ impl Admission {
     pub fn record_failed_call(&mut self, now_ms: u64) {
         self.failed_count = MAX_FAILED_COUNT.min(self.failed_count + 1);
         if self.failed_count > 1 {
-            self.record_refusal(now_ms + (FAILURE_PAUSE_MS << self.failed_count));
+            self.pause_calls(now_ms + (FAILURE_PAUSE_MS << self.failed_count));
         }
     }
 
-    pub fn record_answer(&mut self) {
+    pub fn record_answer(&mut self, now_ms: u64) {
         self.failed_count = 0;
-        self.window = self.window.map(|window| window.saturating_add(1));
+        let increase = usize::from(self.retry_at_ms <= now_ms);
+        self.window = self.window.map(|window| window.saturating_add(increase));
     }
 }
 
@@ -133,6 +151,8 @@ pub(super) struct Operator {
     failure_count: u32,
     /// Whether no call has succeeded since the last avoidance.
     is_half_open: bool,
+    /// Whether a call has succeeded since the last failure, even during the avoidance.
+    pub has_recovered: bool,
     pub avoided_until_ms: u64,
     pub connected_until_ms: u64,
     /// The quickest head of a read or a write since the operator was last not connected.
@@ -144,6 +164,7 @@ pub(super) struct Operator {
     estimates: [[Option<Estimate>; 2]; TRAFFIC_COUNT],
     /// Indexed by `Traffic`.
     slow_until_ms: [u64; TRAFFIC_COUNT],
+    lagging_until_ms: u64,
 }
 
 impl Operator {
@@ -158,6 +179,11 @@ impl Operator {
 
     pub fn record_slow_call(&mut self, now_ms: u64, traffic: Traffic) {
         self.slow_until_ms[traffic as usize] = now_ms + SLOW_DURATION_MS;
+    }
+
+    pub fn record_lag(&mut self, now_ms: u64, traffic: Traffic) {
+        self.admissions[traffic as usize].pause_calls(now_ms + LAG_PAUSE_MS);
+        self.lagging_until_ms = now_ms + LAG_DURATION_MS;
     }
 
     /// What delays writes delays block proofs too.
@@ -313,7 +339,7 @@ impl Pool {
     /// Opens the circuit breaker of `operator`. Calls that fail together count once.
     pub fn record_failure(&mut self, now_ms: u64, operator: usize) {
         let entry = &mut self.operators[operator];
-        entry.connected_until_ms = 0;
+        (entry.connected_until_ms, entry.has_recovered) = (0, false);
         if entry.avoided_until_ms <= now_ms {
             if !entry.is_half_open && entry.avoided_until_ms + RECURRENCE_MS <= now_ms {
                 entry.failure_count = 0;
@@ -327,6 +353,7 @@ impl Pool {
     /// A success does not end an avoidance, because an operator may lie selectively.
     pub(super) fn record_success(&mut self, now_ms: u64, operator: usize) {
         let entry = &mut self.operators[operator];
+        entry.has_recovered = true;
         if entry.avoided_until_ms <= now_ms {
             entry.is_half_open = false;
         }
@@ -421,9 +448,20 @@ impl Pool {
         let has_majority =
             2 * (0..self.operator_count).filter(is_slow).count() < self.operator_count;
         let is_quick = |index: &usize| !has_majority || !is_slow(index);
-        if let Some(index) = preferred
-            .filter(|index| candidates.contains(index) && is_trusted(index) && is_quick(index))
-        {
+        // Too few operators could all be faulty, and would be overloaded.
+        let is_current = |index: &usize| operators[*index].lagging_until_ms <= now_ms;
+        let has_alternatives = (0..self.operator_count)
+            .filter(is_trusted)
+            .filter(is_current)
+            .count()
+            >= self.get_agreement_count();
+        let has_capacity = |index: &usize| !has_alternatives || is_current(index);
+        if let Some(index) = preferred.filter(|index| {
+            candidates.contains(index)
+                && is_trusted(index)
+                && has_capacity(index)
+                && is_quick(index)
+        }) {
             return index;
         }
         // False suspicions must not concentrate the load on a few operators.
@@ -433,6 +471,7 @@ impl Pool {
             candidates.sort_by_key(|index| Reverse(operators[*index].connected_until_ms));
             candidates.truncate(self.get_agreement_count());
         }
+        retain_if_any(&mut candidates, has_capacity);
         retain_if_any(&mut candidates, is_quick);
         // Concurrent calls spread over all operators, because each has a limited lane and read budget.
         let is_idle = |index: &usize| {

@@ -48,6 +48,8 @@ pub enum Behavior {
     Garbage,
     /// Refuses every call but that for the committee.
     Refusing(ErrorCode),
+    /// Does so with `LAGGING_HEADER`.
+    Lagging,
     /// Signs with another key, alters holders and reports a false version and registry id.
     Forging,
     /// Returns genuine answers about another request, receipt or period.
@@ -230,6 +232,11 @@ async fn answer_call(operator: &Operator, uri: &Uri, body: Bytes) -> Response {
         (Behavior::Garbage, _) => [0xff; 64].into_response(),
         (_, ["committee", "proof"]) => operator.prove_committee(is_genuine),
         (Behavior::Refusing(code), _) => build_refusal(code),
+        (Behavior::Lagging, _) => (
+            [(LAGGING_HEADER, "1")],
+            build_refusal(ErrorCode::Overloaded),
+        )
+            .into_response(),
         (_, ["requests", "batch"]) => {
             let execute = |request| operator.execute_request(behavior, request);
             let results = split_payload(&body).flatten().map(execute).collect();

@@ -1,4 +1,4 @@
-//! Writes that expire while the operators refuse them.
+//! Writes that the operators refuse.
 
 use std::time::Duration;
 
@@ -90,4 +90,19 @@ async fn omit_expired_request_from_a_page_for_a_saturated_registry() {
         matches!(results[..], [Err(SubmitError::Unknown { .. }), Ok(_)]),
         "{results:?}"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn avoid_lagging_operator_for_longer_than_its_retry_after() {
+    start_stepped_clock();
+    let cluster = Cluster::start(4, 1, Behavior::Lagging).await;
+    for index in 0..2 {
+        cluster
+            .client
+            .submit_request(&create_request(index))
+            .await
+            .unwrap();
+        assert_eq!(cluster.get_call_count(0), 1);
+        tokio::time::sleep(Duration::from_millis(2_200)).await;
+    }
 }

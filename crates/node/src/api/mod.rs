@@ -12,6 +12,7 @@ pub(crate) mod read_pool;
 mod reads;
 mod recent_writes;
 mod requests;
+mod shedding;
 mod site_lookups;
 mod state;
 mod version_ages;
@@ -106,7 +107,11 @@ pub fn build_api_router(
         identity_key: secrets.identity_key.clone(),
     });
     let router = finish_router(build_routes().with_state(state.clone()))
-        .layer(from_fn_with_state(state, answer_signing::sign_answer));
+        .layer(from_fn_with_state(
+            state.clone(),
+            answer_signing::sign_answer,
+        ))
+        .layer(from_fn_with_state(state, shedding::shed_call));
     Ok(apply_read_budget(router, config.get_cpu_count()))
 }
 

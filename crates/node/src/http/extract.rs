@@ -123,7 +123,7 @@ impl<S: Send + Sync> FromRequest<S> for Body {
         };
         let result = tokio::time::timeout(BODY_TIMEOUT, read_chunks).await;
         if matches!(result, Ok(Err(_))) {
-            tokio::spawn(tokio::time::timeout(BODY_TIMEOUT, discard_chunks(chunks)));
+            discard_body(chunks);
         }
         result.map_err(|_| {
             let message = format!("the body is incomplete after {BODY_TIMEOUT:?}");
@@ -134,6 +134,10 @@ impl<S: Send + Sync> FromRequest<S> for Body {
 
 /// Reads the rest of a refused body. Closing a socket with unread data resets the connection, and a
 /// client that is still sending would lose the response.
+pub fn discard_body(chunks: BodyDataStream) {
+    tokio::spawn(tokio::time::timeout(BODY_TIMEOUT, discard_chunks(chunks)));
+}
+
 async fn discard_chunks(mut chunks: BodyDataStream) {
     let mut byte_count = 0;
     while byte_count < MAX_DISCARDED_BYTES

@@ -13,6 +13,8 @@ mod memory;
 mod proved;
 mod read_budget;
 mod server;
+#[cfg(test)]
+pub(crate) mod test_operator;
 
 use axum::{
     Router,
@@ -70,7 +72,7 @@ fn add_cors_headers(mut response: Response) -> Response {
     );
     headers.insert(
         header::ACCESS_CONTROL_EXPOSE_HEADERS,
-        HeaderValue::from_static("date, retry-after"),
+        HeaderValue::from_static("date, retry-after, vidalia-lagging"),
     );
     response
 }

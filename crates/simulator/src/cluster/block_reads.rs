@@ -343,6 +343,7 @@ impl Cluster<'_> {
             BlockAnswer::Proof(proof) => proof,
             BlockAnswer::NotSigned if can_wait => return Ok((CallResult::Pending, None)),
             BlockAnswer::NotSigned => return Ok((CallResult::Accepted, None)),
+            BlockAnswer::Lagging => return Ok((CallResult::Lagging, None)),
             BlockAnswer::Refused => return Ok((CallResult::RetryAfter(RETRY_AFTER_MS), None)),
             BlockAnswer::Failed => return Ok((CallResult::Failed, None)),
         };

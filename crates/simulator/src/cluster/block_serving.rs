@@ -146,6 +146,7 @@ impl Cluster<'_> {
             {
                 Ok(read) => call.read = read,
                 Err(ReadError::NoSignedBlock) => return Ok(Some(BlockAnswer::NotSigned)),
+                Err(ReadError::Lagging) => return Ok(Some(BlockAnswer::Lagging)),
                 Err(_) => return Ok(Some(BlockAnswer::Refused)),
             }
         }

@@ -111,6 +111,7 @@ pub(super) enum BlockAnswer {
     Proof(Box<BlockProof>),
     /// No such block was signed in time.
     NotSigned,
+    Lagging,
     Refused,
     Failed,
 }

@@ -194,6 +194,13 @@ impl Cluster<'_> {
     ) -> Result<Option<WriteEvent>, Violation> {
         let (index, now_ms) = (key.0, self.queue.now_ms);
         let request = self.writes.pending[&key.1].request.clone();
+        let is_dropping = (self.writes.dropping_operators).contains(&self.machines[index].operator);
+        if !call.is_admitted && !is_dropping && frontend.check_lag().is_err() {
+            self.writes.call_counts.refused += 1;
+            self.charge_call(index, false);
+            self.transmit_event(key, Event::Write(WriteEvent::Head(key)));
+            return Ok(Some(WriteEvent::Failure(key, CallResult::Lagging)));
+        }
         let lookup = self.find_acknowledgment(frontend, &request.id);
         let proved_receipt =
             (request.proof_plan).and_then(|plan| plan.is_combined.then_some(plan.receipt));

@@ -349,7 +349,7 @@ pub fn run_server(server: &mut QueuedServer, now: Now) -> Vec<(Recipient, Messag
     let mut replies = Vec::new();
     while let Some((from, request)) = server
         .requests
-        .try_start_request(now.monotonic_ms, |_| true)
+        .try_start_request(now.monotonic_ms, |_, _| true)
     {
         let (reply, read_bytes) = server.sync.build_job(now.monotonic_ms, from, request).run();
         server.requests.finish_request(from, read_bytes);

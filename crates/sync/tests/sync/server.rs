@@ -59,7 +59,7 @@ fn serve_light_client_before_simultaneous_bursts_of_heavy_ones() {
             .iter()
             .for_each(|id| queue.push_request(OperatorId(*id), ()));
         Vec::from_iter(std::iter::from_fn(|| {
-            let (client, ()) = queue.try_start_request(0, |_| true)?;
+            let (client, ()) = queue.try_start_request(0, |_, _| true)?;
             queue.finish_request(client, byte_count);
             Some(client.0)
         }))

@@ -266,10 +266,10 @@ export class FailoverDriver {
           clearTimeout(timer);
         }
         for (const [operator, apiUrl, response] of replies.splice(0)) {
-          let source = apiUrl;
+          let [source, isLagging] = [apiUrl, false];
           try {
             const reply = await response;
-            source = reply.source;
+            ({ source, isLagging } = reply);
             const value = acceptReply(exchange, reply);
             this.#succeededAtMs = getMonotonicMs();
             attempts.finishCall(this.#succeededAtMs, operator, "accepted");
@@ -277,6 +277,7 @@ export class FailoverDriver {
           } catch (error) {
             if (error instanceof UnsignedRefusalError) throw error;
             let result = classifyError(error, traffic);
+            if (isLagging && typeof result === "number") result = "lagging";
             // A mirror does not count toward an agreement.
             if (result === "unconfirmed" && operator >= this.apiUrls.length) result = "pending";
             attempts.finishCall(getMonotonicMs(), operator, result);

@@ -22,7 +22,8 @@ const CHECK_INTERVAL_MS = 50;
 const IMMEDIATE_RETRY_COUNT = 5;
 const MIN_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 1_000;
-const WRITES_PER_BACKOFF_STEP = 64;
+const WRITES_PER_GROUP = 64;
+const WRITES_PER_BACKOFF_STEP = 128;
 const MAX_RETRY_AFTER_MS = 5_000;
 
 /** The `wait_ms` of a write, which exceeds the latency of a saturated registry. */
@@ -38,7 +39,7 @@ export interface Plan {
 }
 
 /** A number is the `Retry-After` of a transient refusal, in milliseconds. */
-export type CallResult = "accepted" | "unconfirmed" | "pending" | "failed" | number;
+export type CallResult = "accepted" | "unconfirmed" | "pending" | "failed" | "lagging" | number;
 
 interface OpenCall {
   readonly operator: Operator;
@@ -90,7 +91,7 @@ export class Attempts {
     const missingCount = Math.max(this.#countMissingCalls(), coldCount);
     for (let count = 0; count < missingCount && nowMs >= this.#retryAtMs; count++) {
       if (this.#tryStartCall(nowMs, false)) continue;
-      const exponent = this.#enqueueWrite() ?? this.#waitCount;
+      const exponent = this.#findQueueExponent() ?? this.#waitCount;
       if (this.#calls.every(({ lateAtMs }) => lateAtMs <= nowMs)) this.#unconfirmed.clear();
       this.#delayRetry(nowMs, exponent);
       this.#waitCount++;
@@ -126,7 +127,7 @@ export class Attempts {
     this.#releaseCall(nowMs, call);
     const admission = call.operator.admissions[this.plan.traffic];
     if (result === "accepted" || result === "unconfirmed") {
-      admission.recordAnswer();
+      admission.recordAnswer(nowMs);
       if (this.plan.traffic === "write") {
         const minLatencyMs = Math.floor((call.timeoutMs * (this.#calls.length ? 50 : 40)) / 100);
         call.startedAtMs = Math.min(call.startedAtMs, Math.max(nowMs - minLatencyMs, 0));
@@ -143,13 +144,15 @@ export class Attempts {
       admission.recordFailedCall(nowMs);
       call.operator.recordFailure(nowMs);
     }
+    if (result === "lagging") call.operator.recordLag(nowMs, this.plan.traffic);
     if (typeof result === "number") {
       admission.recordRefusal(nowMs + Math.min(result, MAX_RETRY_AFTER_MS));
     }
     const answerCount = this.plan.needsAgreement ? this.pool.agreementCount : 1;
     const exponent = this.#failureCount++ - IMMEDIATE_RETRY_COUNT * answerCount;
     if (exponent < 0) return;
-    const queueExponent = typeof result === "number" ? this.#enqueueWrite() : undefined;
+    const isRefusal = result === "lagging" || typeof result === "number";
+    const queueExponent = isRefusal ? this.#findQueueExponent() : undefined;
     this.#delayRetry(nowMs, queueExponent ?? exponent);
   }
 
@@ -187,12 +190,18 @@ export class Attempts {
     return neededCount - this.#listActiveCalls().length;
   }
 
-  /** Queues a write without a call or an answer, and returns its backoff exponent. */
+  /** Like `#enqueueWrite`, and returns the backoff exponent. */
+  #findQueueExponent(): number | undefined {
+    const earlierCount = this.#enqueueWrite();
+    if (earlierCount === undefined) return undefined;
+    return 31 - Math.clz32(1 + Math.floor(earlierCount / WRITES_PER_BACKOFF_STEP));
+  }
+
+  /** Queues a write without a call or an answer, and returns the number of earlier ones. */
   #enqueueWrite(): number | undefined {
     const isWaiting = this.#calls.length === 0 && this.#unconfirmed.size === 0;
     if (this.plan.traffic !== "write" || !isWaiting) return undefined;
-    const earlierCount = this.pool.writeQueue.insertSequence(this.#queueSequence);
-    return Math.floor(earlierCount / WRITES_PER_BACKOFF_STEP);
+    return this.pool.writeQueue.insertSequence(this.#queueSequence);
   }
 
   /** Returns whether earlier writes wait for all free calls of `candidates`. */
@@ -201,8 +210,8 @@ export class Attempts {
       (sum, { admissions }) => sum + admissions.write.countFreeCalls(),
       0,
     );
-    const exponent = this.#enqueueWrite();
-    return exponent !== undefined && exponent * WRITES_PER_BACKOFF_STEP >= freeCount;
+    const count = this.#enqueueWrite();
+    return count !== undefined && count - (count % WRITES_PER_GROUP) >= freeCount;
   }
 
   #delayRetry(nowMs: number, exponent: number): void {
@@ -232,22 +241,19 @@ export class Attempts {
   }
 
   #listOperators(nowMs: number): Operator[] {
+    const hasAnswered = (operator: Operator) =>
+      this.pool.hasPassed(operator, this.plan.traffic, "answer", nowMs - RECENT_ANSWER_MS);
+    const isReliable = (operator: Operator) =>
+      operator.isTrusted(nowMs) && (!this.#ignoresHealth() || hasAnswered(operator));
     const needsTrust =
       !this.plan.needsAgreement &&
       this.#unconfirmed.size === 0 &&
-      !this.#ignoresHealth() &&
-      this.pool.hasEnoughTrusted(nowMs);
+      this.pool.operators.filter(isReliable).length >= this.pool.agreementCount;
     return this.pool.operators.filter(
       (operator) =>
         (!needsTrust ||
           operator.isTrusted(nowMs) ||
-          (this.#waitCount > 0 &&
-            this.pool.hasPassed(
-              operator,
-              this.plan.traffic,
-              "answer",
-              nowMs - RECENT_ANSWER_MS,
-            ))) &&
+          (this.#waitCount > 0 && operator.hasRecovered && hasAnswered(operator))) &&
         this.#isAvailable(nowMs, operator),
     );
   }

@@ -11,6 +11,8 @@ const ALIVE_DURATION_MS = 100;
 const NEAR_MARGIN_MS = 10;
 const MIN_SLOW_MARGIN_MS = 40;
 const SLOW_DURATION_MS = 2_000;
+const LAG_PAUSE_MS = 1_000;
+const LAG_DURATION_MS = 4_000;
 const MIN_TIMEOUTS_MS = { head: 200, answer: 500 };
 const INITIAL_TIMEOUTS_MS = { head: 500, answer: 800 };
 const MARGIN_MS = 1_500;
@@ -42,10 +44,11 @@ class Admission {
   openCount = 0;
   #window = Infinity;
   #retryAtMs = 0;
+  #pausedWindow = 0;
   #failedCount = 0;
 
   isOpen(nowMs: number): boolean {
-    return this.#retryAtMs <= nowMs && this.countFreeCalls() > 0;
+    return this.openCount < (nowMs < this.#retryAtMs ? this.#pausedWindow : this.#window);
   }
 
   countFreeCalls(): number {
@@ -56,19 +59,26 @@ class Admission {
     return this.#window !== Infinity && this.#retryAtMs > timeMs;
   }
 
+  /** Until `retryAtMs`, a call starts only in place of one that has ended. */
   recordRefusal(retryAtMs: number): void {
+    this.pauseCalls(retryAtMs);
+    this.#pausedWindow = this.openCount;
+  }
+
+  pauseCalls(retryAtMs: number): void {
+    this.#pausedWindow = 0;
     [this.#retryAtMs, this.#window] = [retryAtMs, Math.max(this.openCount, MIN_WINDOW)];
   }
 
   /** Repeated failures count as refusals. */
   recordFailedCall(nowMs: number): void {
     this.#failedCount = Math.min(MAX_FAILED_COUNT, this.#failedCount + 1);
-    if (this.#failedCount > 1) this.recordRefusal(nowMs + (FAILURE_PAUSE_MS << this.#failedCount));
+    if (this.#failedCount > 1) this.pauseCalls(nowMs + (FAILURE_PAUSE_MS << this.#failedCount));
   }
 
-  recordAnswer(): void {
+  recordAnswer(nowMs: number): void {
     this.#failedCount = 0;
-    this.#window++;
+    if (this.#retryAtMs <= nowMs) this.#window++;
   }
 }
 
@@ -76,8 +86,11 @@ class Admission {
 export class Operator {
   #failureCount = 0;
   #isHalfOpen = false;
+  /** Whether a call has succeeded since the last failure, even during the avoidance. */
+  hasRecovered = false;
   avoidedUntilMs = 0;
   connectedUntilMs = 0;
+  laggingUntilMs = 0;
   /** The quickest head of a read or a write since the operator was last not connected. */
   roundTripMs = Infinity;
   openCount = 0;
@@ -105,13 +118,18 @@ export class Operator {
     this.#slowUntilMs[traffic] = nowMs + SLOW_DURATION_MS;
   }
 
+  recordLag(nowMs: number, traffic: Traffic): void {
+    this.admissions[traffic].pauseCalls(nowMs + LAG_PAUSE_MS);
+    this.laggingUntilMs = nowMs + LAG_DURATION_MS;
+  }
+
   isSlow(nowMs: number, traffic: Traffic): boolean {
     if (nowMs < (this.#slowUntilMs[traffic] ?? 0)) return true;
     return isBlockRead(traffic) && this.isSlow(nowMs, "write");
   }
 
   recordFailure(nowMs: number): void {
-    this.connectedUntilMs = 0;
+    [this.connectedUntilMs, this.hasRecovered] = [0, false];
     if (this.avoidedUntilMs > nowMs) return;
     if (!this.#isHalfOpen && this.avoidedUntilMs + RECURRENCE_MS <= nowMs) this.#failureCount = 0;
     this.#isHalfOpen = true;
@@ -120,6 +138,7 @@ export class Operator {
   }
 
   recordSuccess(nowMs: number): void {
+    this.hasRecovered = true;
     if (this.avoidedUntilMs <= nowMs) this.#isHalfOpen = false;
   }
 }
@@ -295,10 +314,12 @@ export class Pool {
     const slowCount = this.operators.filter((operator) => operator.isSlow(nowMs, traffic)).length;
     const isQuick = (operator: Operator) =>
       2 * slowCount >= this.operators.length || !operator.isSlow(nowMs, traffic);
-    const first = available.find(
-      (operator) => operator.index === preferred && isTrusted(operator) && isQuick(operator),
-    );
-    if (first) return first;
+    const isCurrent = (operator: Operator) => operator.laggingUntilMs <= nowMs;
+    const hasAlternatives =
+      this.operators.filter(isTrusted).filter(isCurrent).length >= this.agreementCount;
+    const hasCapacity = (operator: Operator) => !hasAlternatives || isCurrent(operator);
+    const first = available.find((operator) => operator.index === preferred);
+    if (first && isTrusted(first) && hasCapacity(first) && isQuick(first)) return first;
     const trusted = this.hasEnoughTrusted(nowMs)
       ? filterIfAny(available, isTrusted)
       : available
@@ -308,7 +329,7 @@ export class Pool {
       operator.isConnected(nowMs) &&
       (isBlockRead(traffic) ? operator.admissions[traffic] : operator).openCount === 0;
     const connected = filterIfAny(
-      filterIfAny(trusted, isQuick),
+      filterIfAny(filterIfAny(trusted, hasCapacity), isQuick),
       (operator) => isIdle(operator) || (isHedge && operator.isConnected(nowMs)),
     );
     const getRoundTripMs = (operator: Operator) =>

@@ -8,6 +8,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from email.utils import parsedate_to_datetime
 from functools import lru_cache
+from http import HTTPStatus
 from threading import Event, Lock
 from urllib.request import getproxies, proxy_bypass
 
@@ -25,6 +26,7 @@ _SOCKET_TIMEOUT_S = WRITE_WAIT_MS / 1_000 + 2
 _MIN_UPLOAD_BYTES_PER_S = 8_000
 """The silence before a response may also last for the upload of the body at this rate."""
 _GZIP_WINDOW_BITS = 16 + zlib.MAX_WBITS
+_LAGGING_HEADER = "vidalia-lagging"
 _LARGE_RESPONSE_BYTES = 8 * 1024
 """A response above this size may fill a slow link."""
 
@@ -35,6 +37,10 @@ class OperatorError(VidaliaError):
     def __init__(self, code: str | None, message: str) -> None:
         super().__init__(message)
         self.code = code
+
+
+class LaggingError(OperatorError):
+    """The refusal of an operator that is behind the others."""
 
 
 @lru_cache(1)
@@ -124,7 +130,10 @@ class Transport:
                 if api_url not in self._mirror_urls:
                     self._record_date(int(1_000 * date.timestamp()))
             is_compressed = response_headers.get("content-encoding") == "gzip"
-            return response.status, _read_body(response, is_compressed, record_transfer)
+            content = _read_body(response, is_compressed, record_transfer)
+        if response.status == HTTPStatus.TOO_MANY_REQUESTS and _LAGGING_HEADER in response_headers:
+            raise LaggingError("overloaded", str(parse_error(response.status, content)))
+        return response.status, content
 
 
 def _read_body(

@@ -1,7 +1,5 @@
 //! Reads that delay or refuse writes (`docs/known-issues.md`), in simulated time.
 
-mod operator;
-
 use std::pin::Pin;
 
 use axum::{body::to_bytes, http::StatusCode, routing::get};
@@ -16,12 +14,11 @@ use vidalia_types::{
 };
 use vidalia_verify::{ProvedBatchRequest, ProvedBatchResponse};
 
-use self::operator::Operator;
 use super::{
     rate::{CpuTimes, MIN_RATE_PER_CORE},
     *,
 };
-use crate::http::CheckpointFeed;
+use crate::http::{CheckpointFeed, test_operator::Operator};
 
 /// Returns whether the memory budget admits a batch of 100 requests. It precedes their verification.
 async fn has_memory_for_batch(operator: &mut Operator) -> bool {

@@ -17,7 +17,7 @@ from vidalia.errors import RefusedError, UnavailableError, VidaliaError
 from vidalia.failover.policy import Attempts, CallResult, Plan
 from vidalia.failover.pool import ORDERED_TRAFFIC, Pool, Traffic
 from vidalia.json_text import parse_response_json
-from vidalia.transport import WAIT_MS, OperatorError, Transport, parse_error
+from vidalia.transport import WAIT_MS, LaggingError, OperatorError, Transport, parse_error
 
 T = TypeVar("T")
 
@@ -134,7 +134,7 @@ def _accept_reply(exchange: Exchange[T], response: object, call: Call) -> T:
 def _classify_error(error: VidaliaError, traffic: Traffic) -> CallResult:
     if isinstance(error, OperatorError) and error.code is not None:
         if error.code in TRANSIENT_CODES:
-            return _RETRY_AFTER_MS
+            return "lagging" if isinstance(error, LaggingError) else _RETRY_AFTER_MS
         if error.code in _PENDING_CODES:
             return "pending"
         # An error of the call, such as an incomplete upload, says nothing about its requests.

@@ -27,13 +27,14 @@ _CHECK_INTERVAL_MS = 50
 _IMMEDIATE_RETRY_COUNT = 5
 _MIN_BACKOFF_MS = 50
 _MAX_BACKOFF_MS = 1_000
-_WRITES_PER_BACKOFF_STEP = 64
+_WRITES_PER_GROUP = 64
+_WRITES_PER_BACKOFF_STEP = 128
 _MAX_RETRY_AFTER_MS = 5_000
 
 WRITE_WAIT_MS = 10_000
 """The `wait_ms` of a write, which exceeds the latency of a saturated registry."""
 
-CallResult = Literal["accepted", "unconfirmed", "pending", "failed"] | int
+CallResult = Literal["accepted", "unconfirmed", "pending", "failed", "lagging"] | int
 """An integer is the `Retry-After` of a transient refusal, in milliseconds."""
 
 
@@ -88,7 +89,7 @@ class Attempts:
                 return [], min(start_at_ms, now_ms + _CHECK_INTERVAL_MS)
         starts = (self._try_start_call(now_ms, is_hedge=False) for _ in range(missing_count))
         if now_ms >= self._retry_at_ms and not all(starts):
-            exponent = self._enqueue_write()
+            exponent = self._find_queue_exponent()
             if all(call.late_at_ms <= now_ms for call in self._calls.values()):
                 self._unconfirmed.clear()
             self._delay_retry(now_ms, self._wait_count if exponent is None else exponent)
@@ -121,7 +122,7 @@ class Attempts:
         call = self._release_call(now_ms, operator)
         admission = call.operator.admissions[self._plan.traffic]
         if result in ("accepted", "unconfirmed"):
-            admission.record_answer()
+            admission.record_answer(now_ms)
             if self._plan.traffic == "write":
                 min_latency_ms = call.timeout_ms * (50 if self._calls else 40) // 100
                 call.started_at_ms = min(call.started_at_ms, max(now_ms - min_latency_ms, 0))
@@ -135,13 +136,16 @@ class Attempts:
         if result == "failed":
             admission.record_failed_call(now_ms)
             call.operator.record_failure(now_ms)
+        if result == "lagging":
+            call.operator.record_lag(now_ms, self._plan.traffic)
         if isinstance(result, int):
             admission.record_refusal(now_ms + min(result, _MAX_RETRY_AFTER_MS))
         answer_count = self._pool.agreement_count if self._plan.needs_agreement else 1
         exponent = self._failure_count - _IMMEDIATE_RETRY_COUNT * answer_count
         self._failure_count += 1
         if exponent >= 0:
-            queue_exponent = self._enqueue_write() if isinstance(result, int) else None
+            is_refusal = result == "lagging" or isinstance(result, int)
+            queue_exponent = self._find_queue_exponent() if is_refusal else None
             self._delay_retry(now_ms, exponent if queue_exponent is None else queue_exponent)
 
     def close_calls(self, now_ms: int) -> None:
@@ -169,18 +173,22 @@ class Attempts:
             needed_count = min(max(len(self._unconfirmed), 1), remaining_count)
         return needed_count - sum(not call.is_replaced for call in self._calls.values())
 
+    def _find_queue_exponent(self) -> int | None:
+        """Like `_enqueue_write`, and returns the backoff exponent."""
+        count = self._enqueue_write()
+        return None if count is None else (1 + count // _WRITES_PER_BACKOFF_STEP).bit_length() - 1
+
     def _enqueue_write(self) -> int | None:
-        """Queues a write without a call or an answer, and returns its backoff exponent."""
+        """Queues a write without a call or an answer, and returns the number of earlier ones."""
         if self._plan.traffic != "write" or self._calls or self._unconfirmed:
             return None
-        earlier_count = self._pool.write_queue.insert_sequence(self._queue_sequence)
-        return earlier_count // _WRITES_PER_BACKOFF_STEP
+        return self._pool.write_queue.insert_sequence(self._queue_sequence)
 
     def _should_yield(self, candidates: list[Operator]) -> bool:
         """Returns whether earlier writes wait for all free calls of `candidates`."""
         free_count = sum(operator.admissions["write"].count_free_calls() for operator in candidates)
-        exponent = self._enqueue_write()
-        return exponent is not None and exponent * _WRITES_PER_BACKOFF_STEP >= free_count
+        count = self._enqueue_write()
+        return count is not None and count - count % _WRITES_PER_GROUP >= free_count
 
     def _delay_retry(self, now_ms: int, exponent: int) -> None:
         mean_ms = min(_MAX_BACKOFF_MS, _MIN_BACKOFF_MS << exponent)
@@ -209,24 +217,24 @@ class Attempts:
         ]
 
     def _list_operators(self, now_ms: int) -> list[Operator]:
-        needs_several = self._plan.needs_agreement or self._unconfirmed
-        needs_trust = (
-            not needs_several
-            and not self._ignores_health()
-            and self._pool.has_enough_trusted(now_ms)
+        pool, since_ms = self._pool, now_ms - _RECENT_ANSWER_MS
+
+        def has_answered(operator: Operator) -> bool:
+            return pool.has_passed(operator, self._plan.traffic, "answer", since_ms)
+
+        reliable_count = sum(
+            operator.is_trusted(now_ms) and (not self._ignores_health() or has_answered(operator))
+            for operator in pool.operators
         )
+        needs_several = self._plan.needs_agreement or self._unconfirmed
+        needs_trust = not needs_several and reliable_count >= pool.agreement_count
         return [
             operator
-            for operator in self._pool.operators
+            for operator in pool.operators
             if (
                 not needs_trust
                 or operator.is_trusted(now_ms)
-                or (
-                    self._wait_count > 0
-                    and self._pool.has_passed(
-                        operator, self._plan.traffic, "answer", now_ms - _RECENT_ANSWER_MS
-                    )
-                )
+                or (self._wait_count > 0 and operator.has_recovered and has_answered(operator))
             )
             and self._is_available(now_ms, operator)
         ]

@@ -26,6 +26,8 @@ _ALIVE_DURATION_MS = 100
 _NEAR_MARGIN_MS = 10
 _MIN_SLOW_MARGIN_MS = 40
 _SLOW_DURATION_MS = 2_000
+_LAG_PAUSE_MS = 1_000
+_LAG_DURATION_MS = 4_000
 _MIN_TIMEOUTS_MS = {"head": 200, "answer": 500}
 _INITIAL_TIMEOUTS_MS = {"head": 500, "answer": 800}
 _MARGIN_MS = 1_500
@@ -46,10 +48,11 @@ class Admission:
 
     def __init__(self) -> None:
         self.open_count, self._window, self._retry_at_ms = 0, math.inf, 0
-        self._failed_count = 0
+        self._paused_window = self._failed_count = 0
 
     def is_open(self, now_ms: int) -> bool:
-        return self._retry_at_ms <= now_ms and self.count_free_calls() > 0
+        is_paused = now_ms < self._retry_at_ms
+        return self.open_count < (self._paused_window if is_paused else self._window)
 
     def count_free_calls(self) -> float:
         return max(self._window - self.open_count, 0)
@@ -58,17 +61,23 @@ class Admission:
         return self._window != math.inf and self._retry_at_ms > time_ms
 
     def record_refusal(self, retry_at_ms: int) -> None:
+        """Until `retry_at_ms`, a call starts only in place of one that has ended."""
+        self.pause_calls(retry_at_ms)
+        self._paused_window = self.open_count
+
+    def pause_calls(self, retry_at_ms: int) -> None:
+        self._paused_window = 0
         self._retry_at_ms, self._window = retry_at_ms, max(self.open_count, _MIN_WINDOW)
 
     def record_failed_call(self, now_ms: int) -> None:
         """Repeated failures count as refusals."""
         self._failed_count = min(_MAX_FAILED_COUNT, self._failed_count + 1)
         if self._failed_count > 1:
-            self.record_refusal(now_ms + (_FAILURE_PAUSE_MS << self._failed_count))
+            self.pause_calls(now_ms + (_FAILURE_PAUSE_MS << self._failed_count))
 
-    def record_answer(self) -> None:
+    def record_answer(self, now_ms: int) -> None:
         self._failed_count = 0
-        self._window += 1
+        self._window += self._retry_at_ms <= now_ms
 
 
 @dataclass(eq=False)
@@ -78,8 +87,11 @@ class Operator:
     index: int
     failure_count: int = 0
     is_half_open: bool = False
+    has_recovered: bool = False
+    """Whether a call has succeeded since the last failure, even during the avoidance."""
     avoided_until_ms: int = 0
     connected_until_ms: int = 0
+    lagging_until_ms: int = 0
     round_trip_ms: float = math.inf
     """The quickest head of a read or a write since the operator was last not connected."""
     open_count: int = 0
@@ -99,13 +111,17 @@ class Operator:
     def record_slow_call(self, now_ms: int, traffic: Traffic) -> None:
         self.slow_until_ms[traffic] = now_ms + _SLOW_DURATION_MS
 
+    def record_lag(self, now_ms: int, traffic: Traffic) -> None:
+        self.admissions[traffic].pause_calls(now_ms + _LAG_PAUSE_MS)
+        self.lagging_until_ms = now_ms + _LAG_DURATION_MS
+
     def is_slow(self, now_ms: int, traffic: Traffic) -> bool:
         return now_ms < self.slow_until_ms.get(traffic, 0) or (
             traffic in BLOCK_READ_TRAFFIC and self.is_slow(now_ms, "write")
         )
 
     def record_failure(self, now_ms: int) -> None:
-        self.connected_until_ms = 0
+        self.connected_until_ms, self.has_recovered = 0, False
         if self.avoided_until_ms <= now_ms:
             if not self.is_half_open and self.avoided_until_ms + _RECURRENCE_MS <= now_ms:
                 self.failure_count = 0
@@ -114,6 +130,7 @@ class Operator:
             self.avoided_until_ms = now_ms + (_FIRST_AVOIDANCE_MS << (self.failure_count - 1))
 
     def record_success(self, now_ms: int) -> None:
+        self.has_recovered = True
         if self.avoided_until_ms <= now_ms:
             self.is_half_open = False
 
@@ -255,14 +272,19 @@ class Pool:
         slow = {item for item in self.operators + self.mirrors if item.is_slow(now_ms, traffic)}
         if 2 * len(slow.difference(self.mirrors)) >= len(self.operators):
             slow.clear()
-        for operator in candidates:
-            if operator.index == preferred and operator.is_trusted(now_ms) and operator not in slow:
-                return operator
+        lagging = {item for item in self.operators + self.mirrors if now_ms < item.lagging_until_ms}
+        current = (item for item in self.operators if item not in lagging)
+        if sum(item.is_trusted(now_ms) for item in current) < self.agreement_count:
+            lagging.clear()
+        first = next((item for item in candidates if item.index == preferred), None)
+        if first and first.is_trusted(now_ms) and first not in lagging | slow:
+            return first
         if self.has_enough_trusted(now_ms):
             candidates = filter_if_any(candidates, lambda operator: operator.is_trusted(now_ms))
         else:
             candidates = sorted(candidates, key=lambda operator: -operator.connected_until_ms)
             del candidates[self.agreement_count :]
+        candidates = filter_if_any(candidates, lambda item: item not in lagging)
         candidates = filter_if_any(candidates, lambda item: item not in slow)
         if is_hedge:
             candidates = filter_if_any(candidates, lambda item: item.is_connected(now_ms))

@@ -18,7 +18,7 @@ use tokio::sync::watch;
 use tower::ServiceExt;
 use vidalia_crypto::{derive_test_account_key, sign_request};
 use vidalia_replica::{Frontend, Input};
-use vidalia_simulator::{Cluster, Scenario, Setup};
+use vidalia_simulator::{Cluster, Delivery, Scenario, Setup};
 use vidalia_types::{api::BINARY_CONTENT_TYPE, limits::FORMAT_VERSION, *};
 
 use crate::{
@@ -155,6 +155,17 @@ impl Operator {
         };
         let registry_id = self.cluster.get_genesis().compute_registry_id();
         sign_request(&registry_id, &derive_test_account_key(signer), &body).1
+    }
+
+    /// Commits a transfer of which this operator gets no batch, so that it lags.
+    pub fn withhold_batch(&mut self) {
+        (self.cluster).set_filter(|envelope| match envelope.message.get_channel() {
+            Channel::Lane | Channel::Bulk if envelope.to == OperatorId(0) => Delivery::Drop,
+            _ => Delivery::Deliver,
+        });
+        let request = self.sign_transfer(1);
+        assert!(self.cluster.submit_request(1, &request).unwrap());
+        self.run_registry(1_500);
     }
 
     /// Passes the inputs of the API to the core, and runs the registry for `duration_ms`.
