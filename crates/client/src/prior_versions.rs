@@ -7,7 +7,7 @@ use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use vidalia_types::{
-    Hash, ReceiptId, VersionedReceipt,
+    Hash, ReceiptId,
     api::ReceiptsRequest,
     get_fault_limit, get_quorum,
     signed_answer::{AgesResponse, MAX_AGE_RECEIPTS, VersionAge},
@@ -186,31 +186,16 @@ impl Client {
         ))
     }
 
-    /// Like [`Client::fetch_pledge_versions`], for proved `receipts` in a request that ends no pledge.
-    /// One operator's statement suffices if it dates the proved version before `started_at`.
+    /// Returns the version of each of `ids` if one operator states that it had it at `started_at`.
     pub async fn fetch_start_versions(
         &self,
-        receipts: &[VersionedReceipt],
+        ids: &[ReceiptId],
         started_at: Instant,
-    ) -> Result<Vec<u32>, ReadError> {
+    ) -> Result<Vec<Option<u32>>, ReadError> {
         let start = self.build_call_start(started_at);
-        let mut versions = Vec::new();
-        for page in receipts.chunks(MAX_AGE_RECEIPTS) {
-            let ids = Vec::from_iter(page.iter().map(|receipt| receipt.id));
-            let stated = self.fetch_stated_versions(&ids, start).await?;
-            let is_confirmed = |index: usize| stated[index] == Some(page[index].version);
-            let other_ids = (0..page.len()).filter(|index| !is_confirmed(*index));
-            let other_ids = Vec::from_iter(other_ids.map(|index| ids[index]));
-            let mut others =
-                (self.fetch_pledge_versions(&other_ids, started_at).await?).into_iter();
-            versions.extend(
-                (0..page.len()).filter_map(|index| match is_confirmed(index) {
-                    true => stated[index],
-                    false => others.next(),
-                }),
-            );
-        }
-        Ok(versions)
+        let fetch_page = |ids| self.fetch_stated_versions(ids, start);
+        let pages = try_join_all(ids.chunks(MAX_AGE_RECEIPTS).map(fetch_page)).await?;
+        Ok(pages.concat())
     }
 
     pub(crate) fn build_call_start(&self, instant: Instant) -> CallStart {

@@ -13,6 +13,7 @@ use crate::{
     block_reads::BlockReader,
     error::{ApiError, ApiResult, ErrorCode},
     submissions::Submitter,
+    version_reads::VersionReader,
     webhooks::Webhooks,
 };
 
@@ -54,6 +55,7 @@ impl CallLimit {
 pub struct Context {
     pub client: Client,
     pub reader: BlockReader,
+    pub version_reader: VersionReader,
     pub submitter: Submitter,
     pub portfolio_limit: CallLimit,
     webhooks: Option<Webhooks>,
@@ -80,6 +82,7 @@ impl Context {
         tokio::spawn(probe_registry(client.clone(), Arc::clone(&last_probe)));
         Self {
             reader: BlockReader::start(client.clone()),
+            version_reader: VersionReader::start(client.clone()),
             submitter: Submitter::start(client.clone()),
             portfolio_limit: CallLimit::new(MAX_PORTFOLIOS, "portfolio reads"),
             client,

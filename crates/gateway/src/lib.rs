@@ -20,6 +20,7 @@ mod requests;
 mod routes;
 mod submissions;
 mod token;
+mod version_reads;
 mod webhooks;
 
 use std::sync::Arc;

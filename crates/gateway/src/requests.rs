@@ -122,7 +122,8 @@ pub async fn prepare_request(
         Some(operations) => operations,
         None => {
             let records = fetch_records(&gateway, input.account, &steps);
-            plan_bundle_from_records(&gateway.client, &steps, started_at, records)
+            let read_versions = |ids| gateway.version_reader.read_versions(ids, started_at);
+            plan_bundle_from_records(&gateway.client, &steps, started_at, records, read_versions)
                 .await?
                 .operations
         }

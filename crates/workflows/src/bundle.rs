@@ -211,43 +211,54 @@ pub async fn plan_bundle(
             proofs.into_iter().map(|proof| (proof.receipt, proof.terms)),
         ))
     };
-    plan_bundle_from_records(client, steps, started_at, fetch_records).await
+    let fetch_stated_versions =
+        |ids: Vec<ReceiptId>| async move { client.fetch_start_versions(&ids, started_at).await };
+    plan_bundle_from_records(
+        client,
+        steps,
+        started_at,
+        fetch_records,
+        fetch_stated_versions,
+    )
+    .await
 }
 
-/// Like [`plan_bundle`]. `fetch_records` gives the proved receipt of each step.
-pub async fn plan_bundle_from_records(
+/// Like [`plan_bundle`]. `fetch_records` gives the proved receipt of each step, and
+/// `fetch_stated_versions` answers like [`Client::fetch_start_versions`] for `started_at` or earlier.
+pub async fn plan_bundle_from_records<F>(
     client: &Client,
     steps: &[Step],
     started_at: Instant,
     fetch_records: impl Future<Output = Result<Vec<(Receipt, Terms)>, ReadError>>,
-) -> Result<Bundle, WorkflowError> {
+    fetch_stated_versions: impl FnOnce(Vec<ReceiptId>) -> F,
+) -> Result<Bundle, WorkflowError>
+where
+    F: Future<Output = Result<Vec<Option<u32>>, ReadError>>,
+{
     let ends_pledge = |step: &Step| {
         let rule = step.action.get_kind().get_receipt_rule();
         step.version.is_none() && rule.is_some_and(|rule| rule.role == SignerRole::Pledgee)
     };
     let pledge_steps = steps.iter().filter(|step| ends_pledge(step));
     let pledge_ids = Vec::from_iter(pledge_steps.map(|step| step.receipt));
-    let (proved, versions) = tokio::try_join!(
+    let holding_steps =
+        (steps.iter()).filter(|step| step.version.is_none() && !pledge_ids.contains(&step.receipt));
+    let holding_ids = Vec::from_iter(holding_steps.map(|step| step.receipt));
+    let (proved, pledge_versions, stated_versions) = tokio::try_join!(
         fetch_records,
         client.fetch_pledge_versions(&pledge_ids, started_at),
+        fetch_stated_versions(holding_ids.clone()),
     )?;
-    let pledges = (steps.iter().zip(&proved)).filter(|(step, _)| ends_pledge(step));
-    let mut records = BTreeMap::new();
-    for ((_, (receipt, _)), version) in pledges.zip(versions) {
-        records.entry(receipt.id).or_insert(Receipt {
-            version,
-            ..*receipt
-        });
-    }
-    let holdings = (steps.iter().zip(&proved))
-        .filter(|(step, _)| step.version.is_none() && !records.contains_key(&step.receipt));
-    let holdings = Vec::from_iter(holdings.map(|(_, (receipt, _))| *receipt));
-    let versioned = holdings
-        .iter()
-        .map(|&Receipt { id, version, .. }| VersionedReceipt { id, version });
-    let versions = (client.fetch_start_versions(&Vec::from_iter(versioned), started_at)).await?;
-    for (receipt, version) in holdings.into_iter().zip(versions) {
-        records.insert(receipt.id, Receipt { version, ..receipt });
+    let mut records = BTreeMap::from_iter(proved.iter().map(|(receipt, _)| (receipt.id, *receipt)));
+    // One operator's statement suffices only for a version that is proved to exist.
+    let unconfirmed = (holding_ids.into_iter().zip(stated_versions))
+        .filter(|(id, stated)| *stated != records.get(id).map(|record| record.version));
+    let unconfirmed_ids = Vec::from_iter(unconfirmed.map(|(id, _)| id));
+    let prior_versions = (client.fetch_pledge_versions(&unconfirmed_ids, started_at)).await?;
+    let versions = (pledge_ids.into_iter().zip(pledge_versions))
+        .chain(unconfirmed_ids.into_iter().zip(prior_versions));
+    for (id, version) in versions {
+        (records.entry(id)).and_modify(|record| record.version = version);
     }
     let mut bundle = Bundle::default();
     for (step, (receipt, terms)) in steps.iter().zip(proved) {
