@@ -5,8 +5,6 @@ import shutil
 import subprocess
 from pathlib import Path
 
-import pytest
-
 from devnet import Devnet
 from gateway import start_gateway, start_receiver, wait_until
 
@@ -33,11 +31,6 @@ def test_reuse_no_event_id_after_a_restore(devnet: Devnet, tmp_path: Path) -> No
     assert release_id in [change["request_id"] for change in changes]
 
 
-class LostWebhookError(Exception):
-    """The gateway runs without a webhook that nobody has deleted."""
-
-
-@pytest.mark.xfail(strict=True, raises=LostWebhookError, reason="known issue: missing state")
 def test_refuse_to_start_without_the_state_volume(devnet: Devnet, tmp_path: Path) -> None:
     state_directory = tmp_path / "state"
     with start_receiver() as receiver:
@@ -47,10 +40,16 @@ def test_refuse_to_start_without_the_state_volume(devnet: Devnet, tmp_path: Path
             gateway.kill_process()
             state_directory.rename(tmp_path / "unmounted")
             state_directory.mkdir()
-            command = gateway.build_command()
-    with subprocess.Popen(command, stderr=subprocess.PIPE) as process:
-        assert process.stderr
-        is_listening = any(b"the gateway is listening" in line for line in process.stderr)
-        process.kill()
-    if is_listening:
-        raise LostWebhookError
+            result = subprocess.run(gateway.build_command(), capture_output=True, timeout=30)
+            assert result.returncode == 2
+            assert b"mount its volume" in result.stdout + result.stderr
+            (tmp_path / "unmounted").replace(state_directory)
+            gateway.start_process()
+            gateway.call_route("GET /v1/webhooks/loans")
+
+            gateway.kill_process()
+            shutil.rmtree(state_directory)
+            (record_file,) = tmp_path.glob("token.state-*")
+            record_file.unlink()
+            gateway.start_process()
+            gateway.call_route("GET /v1/webhooks/loans", status=404)

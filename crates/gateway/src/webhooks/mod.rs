@@ -2,6 +2,7 @@
 
 mod delivery;
 mod destination;
+mod state_record;
 mod store;
 
 use std::{
@@ -27,6 +28,7 @@ pub use self::{
 use self::{
     delivery::deliver_events,
     destination::Sender,
+    state_record::StateRecord,
     store::{StoredWebhook, Webhook},
 };
 use crate::error::{ApiError, ApiResult, ErrorCode};
@@ -35,8 +37,10 @@ use crate::error::{ApiError, ApiResult, ErrorCode};
 const MAX_WEBHOOKS: usize = 64;
 
 pub struct WebhookOptions<'a> {
-    /// Created if it does not exist. One process at a time can use it.
+    /// Created by the first start. One process at a time can use it.
     pub directory: &'a Path,
+    /// A file beside it records that start.
+    pub token_file: &'a Path,
     pub origins: Vec<WebhookOrigin>,
 }
 
@@ -81,8 +85,11 @@ impl Webhooks {
     /// Resumes the stored webhooks. A damaged file is an error, because its changes would be skipped.
     pub fn start(client: Client, options: WebhookOptions) -> Result<Self, FileError> {
         let directory = options.directory.join("webhooks");
+        let record = StateRecord::new(options.token_file, &directory)?;
+        record.check_directory()?;
         let (locked_directory, paths) =
             open_directory(&directory).map_err(|cause| FileError::new(&directory, cause))?;
+        record.store_record();
         let sender =
             Sender::new(options.origins).map_err(|cause| FileError::new(&directory, cause))?;
         let webhooks = Self {

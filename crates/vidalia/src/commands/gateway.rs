@@ -45,6 +45,7 @@ pub fn run_gateway(arguments: GatewayArguments, output: Output) -> CommandResult
         let webhooks =
             (arguments.state_directory.as_deref()).map(|directory: &Path| WebhookOptions {
                 directory,
+                token_file: &arguments.token_file,
                 origins: arguments.webhook_origin.clone(),
             });
         let router = start_gateway(client, token, webhooks)?;
