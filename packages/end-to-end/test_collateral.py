@@ -150,6 +150,39 @@ def test_report_suspension_that_has_ended_before_next_poll(
                 assert [change.is_active for change in update.site_changes] == expected
 
 
+class KnownIssueError(Exception):
+    """The product has given the wrong result of a known issue."""
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="known issue: merged suspensions")
+def test_report_each_suspension_between_two_polls(registry: Devnet) -> None:
+    with Client(registry.registry_file.read_bytes()) as client:
+        tracker = AccountTracker.from_portfolio(client.fetch_portfolio(15))
+        for is_active in (False, True) * 2:
+            set_site_standing(registry, is_active=is_active)
+        standings = [change.is_active for change in client.poll_account(tracker).site_changes]
+    if standings == [False, True]:
+        raise KnownIssueError
+    assert standings == [False, True] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="known issue: an unproved lock")
+def test_refuse_locked_pledge_offline(registry: Devnet, tmp_path: Path) -> None:
+    farmer, bank, receipt = 9, 16, 609
+    deal_file, proof_file = tmp_path / "deal.json", tmp_path / "proof.json"
+    registry.run_as_account(farmer, "pledge", f"--receipt={receipt}", f"--to={bank}")
+    steps = [f"{bank}: release {receipt}", f"{farmer}: transfer {receipt} 42"]
+    run_read(registry, "deal", "draft", "--output", deal_file, "--lock", bank, *steps)
+    registry.run_as_account(bank, "deal", "sign", deal_file)
+    options = [f"--receipt={receipt}", f"--pledgee={bank}"]
+    assert run_read(registry, "collateral", *options)[1]["problems"][0]["code"] == "encumbered"
+    period = run_read(registry, "prove", options[0], "--output", proof_file)[1]["period"]
+    status, report = verify_file(registry, proof_file, *options, "--period", period)
+    if status == 0:
+        raise KnownIssueError
+    assert report["code"] == "encumbered"
+
+
 def test_report_suspension_in_first_page_of_backlog(registry: Devnet, tmp_path: Path) -> None:
     with (
         Client(registry.registry_file.read_bytes()) as client,

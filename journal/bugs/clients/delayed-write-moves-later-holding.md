@@ -16,6 +16,13 @@ Asking `f + 1` members first would close it, but every write would then need the
 
 `test_sign_no_later_holding_that_one_operator_backdates` is expected to fail.
 
+| Attempt | Result |
+|---|---|
+| Every write signs the members' prior version, as a release does | In Python that is one condition less. The test then passes, as do the 245 others on writes and versions. But each write needs the committee and signed answers of a quorum: at 100 operators 67 calls, from a cold client each with a TLS handshake, instead of one. Not kept. |
+| Trust one report only within a second of the start | Not built: a faulty operator can predict the version at once, and the stall can follow the signature. |
+| Prove the receipt at the last checkpoint before the start | Not built: one call, and no operator can forge it, but it rests on the time of day, which this read avoids. |
+| The ledger compares the time of the last change | Not built: a new operation, and that time in each receipt. |
+
 **Tests.** `sign_no_holding_that_began_during_a_stall`, `test_sign_only_holding_from_before_stall` and its twin in device-clock.test.ts.
 The tests that gave a write a stale record now give it a stale report.
 

@@ -18,6 +18,8 @@ A proof whose state has no system table needs no call.
 
 **Cost.** While the registry has any delegate, deal or hold, a collateral check needs the committee and one more round trip to `f + 1` operators of this release. An operator keeps each lock of a pledge for 100 s after its end, in at most 64 MiB; a flood of locks shortens that time.
 An offline check cannot see the lock. Only the pledgee can make one, so no borrower can hide anything with it.
+Its proof has the same receipt as without the lock, and only the last design above changes that. Saving the members' signed lists beside the proof would need the committee offline, and a file without them could not fail,
+because documented scripts pass such files. `test_refuse_locked_pledge_offline` is expected to fail.
 
 **Tests.** `match_each_collateral_verdict_with_the_ledger` compares the verdict with the ledger's outcome of an enforcement, under random locks, holds and suspensions.
 `test_name_lock_of_pledge_in_every_interface` checks the command line, the gateway and both packages.

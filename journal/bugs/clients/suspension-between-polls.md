@@ -14,3 +14,6 @@ Stored cursors and trackers already have that period, so their formats stay.
 **Cost.** 12 bytes of the first governance leaf for each site that was ever suspended, and an agreed read in each reconciliation. Several suspensions of a site between two polls are reported as one. `pollAccountChanges` moves the cursor past ended ones without a report.
 
 **Tests.** `test_report_suspension_that_has_ended_before_next_poll`, its twin in tracker.test.ts, and `keep_period_of_an_ended_suspension_in_a_snapshot`.
+
+`test_report_each_suspension_between_two_polls` is expected to fail. The reader does learn that a suspension fell between its polls, and the present standing. The count needs a list of periods for each site,
+and any bounded list in the state has the same gap after a longer pause; an unbounded one is a feed, whose new kind released clients refuse.

@@ -11,4 +11,7 @@ Found by a model that used the wallet and the page in Chromium.
 - **Test:** "change nothing from a replaced phone" in `packages/web/test/live/recovery.ts`.
 - **Cost:** One more wait for a checkpoint.
 - **Limit:** `rotate_key` has no precondition, so a recovery between the last proof and the commit is still
-  undone.
+  undone. "keep a recovery that overtakes a new sheet" is expected to fail. No operator can tell that request from a
+  harmless one: it has the bytes with which the holder of the current sheet moves the account back, and the old phone
+  has just been given that sheet. `after` orders a request only behind another, the recovery key can sign nothing but
+  `rotate_key`, and the phone's key cannot change the recovery key. A fix needs a new operation that names the expected key.

@@ -6,6 +6,7 @@ import { describe, test } from "node:test";
 import type { Page } from "playwright-core";
 import { formatAccountId } from "vidalia-client";
 
+import { deriveRecoveryKey, generateRecoveryCode } from "../../src/wallet/keys.js";
 import * as live from "./harness.js";
 import { fillFields, tapControl, waitForText } from "./harness.js";
 
@@ -58,7 +59,35 @@ async function useReplacedPhone(): Promise<void> {
   assert.equal(sent.size, 0);
 }
 
+/** Another device recovers the account between the old phone's last proof and its submission. */
+async function recoverDuringReplacement(): Promise<void> {
+  const { page, account, code } = await live.enrolFarmer(0);
+  await page.goto(`${live.WALLET_URL}#account`);
+  await tapControl(page, "Replace my recovery sheet");
+  await fillFields(page, { "Current recovery code": code });
+  await tapControl(page, "Make a new sheet");
+  await waitForText(page, /Your recovery sheet/);
+  const signer = deriveRecoveryKey(code, account);
+  const key = deriveRecoveryKey(generateRecoveryCode()).publicKey;
+  const recoverAccount = async () => {
+    const operations = [{ rotate_key: { key, recovery_key: signer.publicKey } }];
+    return live.client.submitRequest(await live.client.signOperations(signer, operations));
+  };
+  let recovery: ReturnType<typeof recoverAccount> | undefined;
+  await page.context().route(live.SUBMISSION_URL, async (route) => {
+    await (recovery ??= recoverAccount());
+    await route.continue();
+  });
+  await live.confirmSheet(page);
+  await waitForText(page, /✓ Done|Not done/);
+  assert.equal((await recovery)?.result.outcome, "committed");
+  const { leaf } = await live.client.fetchAccountProof(account);
+  assert.equal(leaf.key, key, "known issue: the replaced phone regains the account");
+}
+
 void describe("wallet", { concurrency: true }, () => {
   test("recover grain after an eviction during the enrolment", evictDuringEnrolment);
   test("change nothing from a replaced phone", useReplacedPhone);
+  test("keep a recovery that overtakes a new sheet", () =>
+    assert.rejects(recoverDuringReplacement, /known issue: the replaced phone/));
 });
