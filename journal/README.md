@@ -302,7 +302,7 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [A tracker read a page again for each pledge](bugs/clients/tracker-rereads-page-for-each-pledge.md)
 - [A JavaScript tracker restored from JSON skipped changes](bugs/clients/tracker-restored-skips-changes.md)
 - [Two spellings of one URL counted as two operators](bugs/clients/two-spellings-of-one-url.md)
-- [A gateway without its state volume starts without webhooks](bugs/clients/unmounted-gateway-state.md)
+- [A gateway without its state volume started without webhooks](bugs/clients/unmounted-gateway-state.md)
 - [The command line and the packages gave different verdicts](bugs/clients/verifier-order-of-checks.md)
 - [`verify --pledgee` passed a pledge at a suspended site](bugs/clients/verify-passes-pledge-at-suspended-site.md)
 - [A wider download window failed a portfolio on a slow link](bugs/clients/wider-window-expires-portfolio.md)
@@ -337,7 +337,7 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [`genesis` accepted sites from which no node starts](bugs/commands/genesis-accepts-unusable-sites.md)
 - [`governance --url` ignored `HTTPS_PROXY`](bugs/commands/governance-ignored-proxy.md)
 - [`governance` ignored SIGINT and SIGTERM after its acknowledgment](bugs/commands/governance-ignores-signals-after-commit.md)
-- [A holder's `changes` has the lock of a deal, but not its unlock](bugs/commands/holder-feed-lacks-unlock.md)
+- [A holder's `changes` had the lock of a deal, but not its unlock](bugs/commands/holder-feed-lacks-unlock.md)
 - [`init` beside an old `escrow.key` made an escrow that no key decrypts](bugs/commands/init-beside-an-old-escrow-key.md)
 - [Ctrl-C on a bulk write printed nothing](bugs/commands/interrupted-bulk-write.md)
 - [An interrupted `governance propose` printed nothing](bugs/commands/interrupted-proposal-has-no-request-id.md)

@@ -37,7 +37,7 @@ pub use format::{BushelWeight, DateOrder, ExpectedTotal, FileFormat, TextEncodin
 pub use number::DecimalSeparator;
 pub use receipt_number::{
     build_number_key, build_similarity_key, compute_number_fingerprint, compute_similarity_hash,
-    parse_receipt_number,
+    list_spelling_fingerprints, parse_receipt_number,
 };
 pub use records::Row;
 pub use table::ParsedFile;

@@ -90,6 +90,17 @@ pub fn build_similarity_key(receipt_number: &str) -> String {
     )
 }
 
+/// Returns the fingerprint of `receipt_number`, and then that of the standard spelling of all numbers
+/// that resemble it, such as `a-17` for `A0017`, if that differs.
+pub fn list_spelling_fingerprints(receipt_number: &str) -> Vec<u64> {
+    let key = build_similarity_key(receipt_number);
+    let tokens = Vec::from_iter(key.split(['(', ')']).filter(|token| !token.is_empty()));
+    let spellings = [receipt_number, &tokens.join("-")];
+    let mut fingerprints = Vec::from(spellings.map(compute_number_fingerprint));
+    fingerprints.dedup();
+    fingerprints
+}
+
 /// Returns the value under which operators index the numbers that resemble `receipt_number`.
 pub fn compute_similarity_hash(receipt_number: &str) -> u32 {
     let hash = hash_parts(&[build_similarity_key(receipt_number).as_bytes()]);

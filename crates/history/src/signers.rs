@@ -1,9 +1,9 @@
 //! The keys behind a change that its own request does not have: the further signers of a leg, which
-//! only its submission or lock has, and the signer of the operations on parts.
+//! only its submission or lock has, and the signer of the operations on parts. Also the holder of an unlock.
 
 use vidalia_types::{
     AccountId, Cause, DealId, Extension, PublicKey, RegistryId, RequestBody, SignedDeal, Signer,
-    compute_request_id, encode, queries::Change,
+    compute_request_id, encode, find_unlock_holder, queries::Change,
 };
 
 /// Follows the committed requests of one block, in which inner requests follow their cause.
@@ -66,6 +66,10 @@ impl SignerTracker {
                 (None, self.list_leg_signers(registry_id, account, None))
             }
             Some(Extension::Derived(Cause::Parts(_))) => std::mem::take(&mut self.signers),
+            Some(Extension::Derived(Cause::Unlock(_))) => {
+                let holder = find_unlock_holder(body);
+                return changes.iter_mut().for_each(|change| change.owner = holder);
+            }
             Some(Extension::Derived(_)) => return,
             _ => (Some(key), Vec::new()),
         };

@@ -41,7 +41,12 @@ impl Execution<'_> {
     /// Returns the outcome of each request of `batches`; `None` for a skipped one.
     pub(crate) fn execute_batches(mut self, batches: &[Arc<ParsedBatch>]) -> Vec<Option<Outcome>> {
         let request_count = batches.iter().map(|batch| batch.get_request_count()).sum();
-        (self.tables).begin_block(self.block, self.governance, self.has_counts);
+        let payload_bytes = (batches.iter().map(|batch| batch.get_batch().payload.len())).sum();
+        (self.tables).begin_block(
+            (self.block, payload_bytes),
+            self.governance,
+            self.has_counts,
+        );
         self.window
             .begin_block(&self.tables.rules, self.block.timestamp_ms, request_count);
         self.push_inner_results();

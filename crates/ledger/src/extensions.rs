@@ -4,7 +4,7 @@
 use vidalia_types::{
     AccountId, Block, Cause, DERIVED_KEY, Exclusions, Extension, Height, INNER_EXPIRY_MS,
     Operation, Outcome, PublicKey, ReceiptId, RegistryId, RequestId, RequestResult,
-    build_inner_body, compute_request_id, encode,
+    build_inner_body, compute_request_id, encode, limits::MAX_BLOCK_BYTES,
 };
 
 use crate::{error::require, system_table::SystemTable};
@@ -41,6 +41,8 @@ pub(crate) struct Extensions {
     pub(crate) is_active: bool,
     pub(crate) height: Height,
     pub(crate) timestamp_ms: u64,
+    /// What the batches of that block leave of `MAX_BLOCK_BYTES`.
+    unused_block_bytes: usize,
     pub(crate) exclusions: Exclusions,
     pub(crate) registry_id: RegistryId,
     /// Those since the last result, in order.
@@ -57,7 +59,14 @@ impl Extensions {
         }
     }
 
-    pub(crate) fn begin_block(&mut self, is_active: bool, block: &Block, excluded: &Exclusions) {
+    /// `payload_bytes` is the size of the batches of `block`.
+    pub(crate) fn begin_block(
+        &mut self,
+        is_active: bool,
+        (block, payload_bytes): (&Block, usize),
+        excluded: &Exclusions,
+    ) {
+        self.unused_block_bytes = MAX_BLOCK_BYTES.saturating_sub(payload_bytes);
         (self.is_active, self.timestamp_ms, self.inner_bytes) = (is_active, block.timestamp_ms, 0);
         self.height = block.height;
         self.exclusions.clone_from(excluded);
@@ -99,6 +108,12 @@ impl Extensions {
 
     pub(crate) fn get_inner_bytes(&self) -> usize {
         self.inner_bytes
+    }
+
+    /// Returns whether the block can have a further derived request that no rejection can avoid. Such
+    /// requests may also take the space that the batches leave in a peer message and in the cursors.
+    pub(crate) fn has_inner_capacity(&self) -> bool {
+        self.inner_bytes <= MAX_INNER_BYTES + self.unused_block_bytes
     }
 
     /// Checks the block's limit if inner requests have been added since they had `previous` bytes.

@@ -3,11 +3,15 @@
 use std::collections::BTreeSet;
 
 use vidalia_types::{
-    AccountId, Cause, Deal, DealId, DealLock, DealRecord, DealState, LEDGER_ACCOUNT,
-    LOCK_VERSION_COUNT, Operation, Outcome, PublicKey, SignerRole, VersionedReceipt,
+    AccountId, Cause, DERIVED_KEY, Deal, DealId, DealLock, DealRecord, DealState, LEDGER_ACCOUNT,
+    LOCK_VERSION_COUNT, Operation, Outcome, ProtocolVersion, PublicKey, ReceiptId, SignerRole,
+    VersionedReceipt, build_unlock_body, encode,
 };
 
-use crate::{extensions::Rejection, tables::Tables};
+use crate::{
+    extensions::{FirstIds, Rejection},
+    tables::Tables,
+};
 
 /// A block ends no further deal after this many expired records and released receipts.
 const MAX_EXPIRY_STEPS: usize = 4_096;
@@ -120,9 +124,29 @@ impl Tables {
             None => Vec::new(),
         };
         locks.extend(new_locks);
-        let held_receipts = locks.iter().flat_map(|lock| &lock.held_receipts);
+        if self.rules.has_version(ProtocolVersion::V5) {
+            for lock in &locks {
+                self.unlock_receipts(id, Some(lock.account), lock.held_receipts.iter());
+            }
+        } else {
+            let held_receipts = locks.iter().flat_map(|lock| &lock.held_receipts);
+            self.unlock_receipts(id, None, held_receipts);
+        }
+        for lock in locks.iter().filter(|lock| lock.is_inherited) {
+            self.restore_recovery_key(lock.account);
+        }
+        locks
+    }
+
+    /// Releases the receipts `ids` of `deal` in one derived request, which names their `holder`.
+    fn unlock_receipts<'a>(
+        &mut self,
+        deal: DealId,
+        holder: Option<AccountId>,
+        ids: impl Iterator<Item = &'a ReceiptId>,
+    ) {
         // Only an unverified snapshot, which the root then refutes, can make a release fail.
-        let releases = Vec::from_iter(held_receipts.filter_map(|&id| {
+        let releases = Vec::from_iter(ids.filter_map(|&id| {
             let version = self.get_active_receipt(id).ok()?.version;
             let receipt = VersionedReceipt { id, version };
             let release = Operation::Release { receipt };
@@ -130,12 +154,9 @@ impl Tables {
             result.ok().map(|_| release)
         }));
         if !releases.is_empty() {
-            (self.extensions).push_derived_result(LEDGER_ACCOUNT, Cause::Unlock(id), releases);
+            let body = encode(&build_unlock_body(deal, holder, releases));
+            (self.extensions).push_inner_result(DERIVED_KEY, body, FirstIds::default());
         }
-        for lock in locks.iter().filter(|lock| lock.is_inherited) {
-            self.restore_recovery_key(lock.account);
-        }
-        locks
     }
 
     /// Ends the deals whose deadlines the block in execution has reached, earliest first.

@@ -271,8 +271,8 @@ impl Tables {
     pub(crate) fn cancel_pending_acts(&mut self) {
         let is_dismissed = self.extensions.table.find_appointment().is_none();
         for record in self.extensions.table.list_order_records() {
-            let should_derive = self.rules.has_version(ProtocolVersion::V5)
-                && self.extensions.check_inner_bytes(0).is_ok();
+            let should_derive =
+                self.rules.has_version(ProtocolVersion::V5) && self.extensions.has_inner_capacity();
             if let SystemRecord::Rekey(Rekey { account, order, .. }) = record {
                 self.extensions.table.remove_record(record.get_key());
                 self.restore_recovery_key(account);

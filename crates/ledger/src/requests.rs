@@ -18,10 +18,19 @@ fn is_rotation(operation: &Operation) -> bool {
 
 impl Tables {
     /// Adopts the rules of `block`, and ends the deals and executes the acts that are due.
-    pub(crate) fn begin_block(&mut self, block: &Block, governance: &Governance, has_counts: bool) {
+    pub(crate) fn begin_block(
+        &mut self,
+        (block, payload_bytes): (&Block, usize),
+        governance: &Governance,
+        has_counts: bool,
+    ) {
         self.rules = *governance.get_rules();
         let is_active = has_counts && self.rules.has_version(ProtocolVersion::V4);
-        (self.extensions).begin_block(is_active, block, governance.get_exclusions());
+        (self.extensions).begin_block(
+            is_active,
+            (block, payload_bytes),
+            governance.get_exclusions(),
+        );
         if block.find_exclusion().is_some() {
             self.expire_all_locks();
             self.cancel_pending_acts();
@@ -127,14 +136,13 @@ impl Tables {
         operations: &[Operation],
         has_committed: Option<&dyn Fn(&RequestId) -> bool>,
     ) -> Result<(), Rejection> {
-        if let [issue @ Operation::Issue(issuance), condition] = operations
-            && let Some(Extension::NewNumber(condition)) =
-                self.extensions.decode_operation(condition)
+        if let [issue @ Operation::Issue(issuance), rest @ ..] = operations
+            && let Some(conditions) = self.decode_number_conditions(rest)
         {
             self.apply_signed_operations((id, key), std::slice::from_ref(issue), has_committed)?;
             return (self
                 .extensions
-                .apply_number_condition(issuance, condition, has_committed))
+                .apply_number_conditions(issuance, &conditions, has_committed))
             .map_err(|outcome| (1, outcome));
         }
         let signer = self.get_signer_account(id).ok_or((0, Outcome::WrongKey))?;

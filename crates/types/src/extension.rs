@@ -93,7 +93,7 @@ pub enum Extension {
     },
     /// An act of the registrar. Valid only in a deal that has one leg, and only acts in it.
     Act(Act),
-    /// Valid only as the second of two operations of a request, after an issue.
+    /// Valid only after an issue that is the only other operation of its request.
     NewNumber(NumberCondition),
 }
 
@@ -205,6 +205,23 @@ pub fn build_inner_body(
         nonce,
         operations: Vec::from_iter([header.to_operation()].into_iter().chain(operations)),
     }
+}
+
+/// Returns the body of the request with the `releases` of `deal`. Its nonce names their `holder`,
+/// because released verifiers decode no other cause.
+pub fn build_unlock_body(
+    deal: DealId,
+    holder: Option<AccountId>,
+    releases: Vec<Operation>,
+) -> RequestBody {
+    let nonce = holder.map_or(0, |holder| holder.0 + 1);
+    let header = Extension::Derived(Cause::Unlock(deal));
+    build_inner_body(LEDGER_ACCOUNT, nonce, &header, releases)
+}
+
+/// Returns the holder that `body`, which `build_unlock_body` has built, names.
+pub fn find_unlock_holder(body: &RequestBody) -> Option<AccountId> {
+    body.nonce.checked_sub(1).map(AccountId)
 }
 
 impl Leg {

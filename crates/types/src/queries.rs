@@ -296,6 +296,7 @@ pub struct Change {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub order: Option<Hash>,
     /// The account that `order` concerns: the holder before the hold, or the one whose keys change.
+    /// In the feed, also the holder of an `unlock` from protocol version 5.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub owner: Option<AccountId>,
     /// When the act that a notice announces takes effect.

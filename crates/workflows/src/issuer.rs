@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 
 use jiff::{Timestamp, civil::Date, tz::Offset};
-use vidalia_book::{Entry, Row, RowError, compute_number_fingerprint, parse_terms};
+use vidalia_book::{Entry, Row, RowError, list_spelling_fingerprints, parse_terms};
 use vidalia_client::{BlockQuery, Client, ProofTarget, ReadError, SignedRequest};
 use vidalia_types::{
     Acknowledgment, Consent, DelegateState, Height, Issuance, Mass, Operation, Outcome, Permission,
@@ -467,7 +467,7 @@ impl<'c> Issuer<'c> {
         let issue = NumberedIssue {
             context: self.context,
             issuance: &self.build_next_issuance(&row.value)?,
-            fingerprint: compute_number_fingerprint(number),
+            fingerprints: list_spelling_fingerprints(number),
         };
         let is_contended = self.numbers.next_serial > self.site.leaf.next_serial;
         let acknowledgment = (issue.submit_candidates(&mut self.batches, is_contended)).await?;

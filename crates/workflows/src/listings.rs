@@ -136,6 +136,7 @@ async fn fetch_feed_cursors(
                         cursor: proved.cursor,
                         key: proved.key.and(listed.key),
                         cosigners: Vec::new(),
+                        owner: proved.owner.and(listed.owner),
                         ..listed.clone()
                     } == **proved
                 };

@@ -1,6 +1,6 @@
 //! Issues one receipt at whichever serial is next when its block executes.
 //!
-//! It submits *candidates*: requests for consecutive serials with one `NumberCondition`, of which
+//! It submits *candidates*: requests for consecutive serials with the same conditions, of which
 //! at most one commits. Concurrent clerks of a site thus commit in one block.
 
 use std::{
@@ -17,10 +17,11 @@ use crate::{Context, batches::BatchSubmitter, error::Result};
 const CANDIDATE_COUNT: u64 = 8;
 /// No further candidate is signed after this time, so a signer that asks its user asks once.
 const MAX_SIGNING_DURATION: Duration = Duration::from_millis(200);
-/// The index of the condition among the operations of a candidate.
+/// The index of the first condition among the operations of a candidate.
 const CONDITION_INDEX: u8 = 1;
 
-/// Returns whether `rejection` is that of a registry before protocol version 4.
+/// Returns whether `rejection` is that of a registry before protocol version 4, or for two
+/// conditions before version 5.
 pub fn is_condition_unsupported(rejection: &Acknowledgment) -> bool {
     let result = &rejection.result;
     (result.outcome, result.operation_index) == (Outcome::InvalidOperation, CONDITION_INDEX)
@@ -28,9 +29,9 @@ pub fn is_condition_unsupported(rejection: &Acknowledgment) -> bool {
 
 pub struct NumberedIssue<'a> {
     pub context: Context<'a>,
-    /// No serial below its own has `fingerprint`.
+    /// No serial below its own has one of `fingerprints`.
     pub issuance: &'a Issuance,
-    pub fingerprint: u64,
+    pub fingerprints: Vec<u64>,
 }
 
 impl NumberedIssue<'_> {
@@ -58,17 +59,24 @@ impl NumberedIssue<'_> {
 
     /// Returns the candidates of a prefix of `offsets`, and whether signing reached its time limit.
     async fn sign_candidates(&self, offsets: Range<u64>) -> Result<(Vec<SignedRequest>, bool)> {
-        let condition = Extension::NewNumber(NumberCondition {
-            first_serial: self.issuance.serial,
-            fingerprint: self.fingerprint,
-        });
+        let build_condition = |&fingerprint: &u64| {
+            let condition = NumberCondition {
+                first_serial: self.issuance.serial,
+                fingerprint,
+            };
+            Extension::NewNumber(condition).to_operation()
+        };
         let (mut requests, started_at) = (Vec::new(), Instant::now());
         for offset in offsets {
             let issue = Operation::Issue(Box::new(Issuance {
                 serial: self.issuance.serial + offset,
                 ..self.issuance.clone()
             }));
-            let operations = vec![issue, condition.to_operation()];
+            let operations = Vec::from_iter(
+                [issue]
+                    .into_iter()
+                    .chain(self.fingerprints.iter().map(build_condition)),
+            );
             requests.push(self.context.sign_operations(operations).await?);
             if started_at.elapsed() > MAX_SIGNING_DURATION {
                 return Ok((requests, true));

@@ -48,6 +48,7 @@ enum Effect {
 
 struct DecodedBlock {
     block: Block,
+    payload_bytes: usize,
     digest: BlockDigest,
     effects: Vec<Effect>,
     /// Absent if the block leaves the window before the checkpoint.
@@ -116,7 +117,13 @@ impl<'a> Redo<'a> {
         };
         let executed = execution.iterate_requests(&batches);
         let has_results = is_in_window(&execution.digest.record, self.timestamp_ms);
-        Ok(decode_block(block, &execution, executed, has_results))
+        let payload_bytes = batches.iter().map(|batch| batch.payload.len()).sum();
+        Ok(decode_block(
+            (block, payload_bytes),
+            &execution,
+            executed,
+            has_results,
+        ))
     }
 
     fn apply_block(
@@ -127,6 +134,7 @@ impl<'a> Redo<'a> {
     ) -> LedgerResult<()> {
         let DecodedBlock {
             block,
+            payload_bytes,
             digest,
             effects,
             results,
@@ -157,7 +165,7 @@ impl<'a> Redo<'a> {
         }
         let savepoint = tables.receipts.create_savepoint();
         // A request with an extension has committed only if the system tree had the counts.
-        tables.begin_block(&block, governance, true);
+        tables.begin_block((&block, payload_bytes), governance, true);
         for (index, effect) in effects.iter().enumerate() {
             let find_target = |distance: usize| match effects.get(index + distance)? {
                 Effect::Operation(_, _, later) => later.get_definition().target,
@@ -198,7 +206,7 @@ impl<'a> Redo<'a> {
 
 /// Returns `None` if one of the `executed` requests does not decode.
 fn decode_block<'a>(
-    block: Block,
+    (block, payload_bytes): (Block, usize),
     execution: &ExecutionRecord,
     executed: impl Iterator<Item = (RawRequest<'a>, Outcome)>,
     has_results: bool,
@@ -242,6 +250,7 @@ fn decode_block<'a>(
     }
     Some(DecodedBlock {
         block,
+        payload_bytes,
         digest: execution.digest,
         effects,
         results: results.map(ResultTree::new),

@@ -257,6 +257,11 @@ impl Harness {
 
     /// Has a quorum propose `change`, and returns the outcome of the change.
     pub fn approve_change(&mut self, change: Change) -> Outcome {
+        self.approve_change_before(change, &[])
+    }
+
+    /// Like `approve_change`, in a block that ends with `other_requests`.
+    pub fn approve_change_before(&mut self, change: Change, other_requests: &[Vec<u8>]) -> Outcome {
         // Governance limits the rate of proposals.
         self.now_ms += PERIOD_MS;
         let expires_at_ms = self.now_ms + 30_000;
@@ -265,7 +270,7 @@ impl Harness {
         let registry_id = self.ledger.get_summary().registry_id;
         let sign_proposal =
             |signer| sign_operation(&registry_id, OperatorId(signer), &operation, expires_at_ms);
-        self.execute_block(&[0, 1, 2].map(sign_proposal));
+        self.execute_block(&[&[0, 1, 2].map(sign_proposal), other_requests].concat());
         let proposals = self.ledger.get_governance().build_summary().proposals;
         match proposals
             .iter()

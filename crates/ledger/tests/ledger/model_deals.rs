@@ -355,24 +355,25 @@ impl Tables {
     }
 
     pub fn end_deal(&mut self, id: DealId) {
-        let mut releases = Vec::new();
-        for id in self
-            .system
-            .list_locks(id)
-            .into_iter()
-            .flat_map(|lock| lock.held_receipts)
-        {
-            let record = &mut self.receipts[id.0 as usize];
-            assert_eq!(record.pledgee.take(), Some(LEDGER_ACCOUNT));
-            let receipt = VersionedReceipt {
-                id,
-                version: record.version,
-            };
-            releases.push(Operation::Release { receipt });
-            record.version += 1;
+        for lock in self.system.list_locks(id) {
+            let mut releases = Vec::new();
+            for id in lock.held_receipts {
+                let record = &mut self.receipts[id.0 as usize];
+                assert_eq!(record.pledgee.take(), Some(LEDGER_ACCOUNT));
+                let receipt = VersionedReceipt {
+                    id,
+                    version: record.version,
+                };
+                releases.push(Operation::Release { receipt });
+                record.version += 1;
+            }
+            if !releases.is_empty() {
+                let (nonce, header) = (lock.account.0 + 1, Extension::Derived(Cause::Unlock(id)));
+                let body = build_body(LEDGER_ACCOUNT, nonce as usize, header, &releases);
+                self.system.push_result(PublicKey([0; 32]), &body);
+            }
         }
         self.system.deals.remove(&id);
-        (self.system).derive_request(LEDGER_ACCOUNT, Cause::Unlock(id), &releases);
     }
 
     /// Returns the key under which delegates with `keys` sign `operations`.

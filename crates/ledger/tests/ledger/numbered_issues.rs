@@ -193,3 +193,31 @@ fn refuse_a_condition_at_its_index_before_version_4() {
     harness.activate_version_4();
     assert_eq!(harness.submit_candidate(8, 8, 1), (0, Committed));
 }
+
+#[test]
+fn check_and_record_two_conditions_from_version_5() {
+    let submit_candidate = |harness: &mut Harness, serial, fingerprints: [u64; 2]| {
+        let mut operations = build_candidate(serial, 8, fingerprints[0]);
+        operations.extend(build_candidate(serial, 8, fingerprints[1]).pop());
+        let result = harness.submit_operations(0, operations);
+        (result.operation_index, result.outcome)
+    };
+    let create_harness = |version| {
+        Harness::from_genesis(build_test_genesis(8, 8, 30).with_protocol_version(version))
+    };
+    let harness = &mut create_harness(ProtocolVersion::V4);
+    assert_eq!(submit_candidate(harness, 8, [1, 2]), (1, InvalidOperation));
+    let harness = &mut create_harness(ProtocolVersion::V5);
+    assert_eq!(submit_candidate(harness, 8, [1, 1]), (1, InvalidOperation));
+    assert_eq!(submit_candidate(harness, 8, [1, 2]), (0, Committed));
+    for fingerprint in [1, 2] {
+        assert_eq!(
+            harness.submit_candidate(9, 8, fingerprint),
+            (1, WrongSerial)
+        );
+        for fingerprints in [[3, fingerprint], [fingerprint, 3]] {
+            assert_eq!(submit_candidate(harness, 9, fingerprints), (1, WrongSerial));
+        }
+    }
+    assert_eq!(submit_candidate(harness, 9, [3, 4]), (0, Committed));
+}

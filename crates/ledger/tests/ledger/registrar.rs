@@ -272,6 +272,10 @@ fn cancel_pending_acts_at_a_reappointment_and_lift_holds_at_a_dismissal() {
 fn list_cancellations(harness: &mut Harness) -> Vec<(OrderStep, u32)> {
     let outcome = harness.approve_change(Change::Registrar(Some(build_appointment())));
     assert_eq!(outcome, Committed);
+    list_last_derived_steps(harness)
+}
+
+fn list_last_derived_steps(harness: &Harness) -> Vec<(OrderStep, u32)> {
     let Some(vidalia_storage::Record::Executed(execution)) = harness.records.last() else {
         panic!("expected an execution record");
     };
@@ -317,15 +321,39 @@ fn derive_a_request_for_each_cancelled_act_from_protocol_version_5() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: feeds omit cancellations")]
 fn derive_a_request_for_each_of_8000_cancelled_acts() {
-    let mut harness = start_registry(8_000);
-    for acts in Vec::from_iter((0..8_000).map(ReceiptId).map(Action::Void)).chunks(254) {
-        assert_eq!(harness.submit_acts(acts), Committed);
-    }
+    let mut harness = announce_voidings(8_000);
+    assert_eq!(list_cancellations(&mut harness).len(), 8_000);
+}
+
+#[test]
+fn cancel_the_most_acts_and_redo_that_block() {
+    let mut harness = announce_voidings(MAX_REGISTRAR_RECORDS as u64);
+    harness.write_snapshot();
     let count = list_cancellations(&mut harness).len();
+    assert_eq!(count, MAX_REGISTRAR_RECORDS);
+    harness.restart_at_checkpoint();
+}
+
+#[test]
+#[should_panic(expected = "known issue: feeds omit cancellations")]
+fn derive_a_request_for_each_act_that_a_full_block_cancels() {
+    let mut harness = announce_voidings(8_000);
+    let request = harness.build_request(0, vec![build_transfer(0, 0, 1); 255]);
+    let requests = vec![request.clone(); limits::MAX_BLOCK_BYTES / (request.len() + 4) - 1];
+    let change = Change::Registrar(Some(build_appointment()));
+    assert_eq!(harness.approve_change_before(change, &requests), Committed);
+    let count = list_last_derived_steps(&harness).len();
     assert!(count >= 5_000, "expected 1 MiB of requests, got {count}");
     assert_eq!(count, 8_000, "known issue: feeds omit cancellations");
+}
+
+fn announce_voidings(count: u64) -> Harness {
+    let mut harness = start_registry(count);
+    for acts in Vec::from_iter((0..count).map(ReceiptId).map(Action::Void)).chunks(254) {
+        assert_eq!(harness.submit_acts(acts), Committed);
+    }
+    harness
 }
 
 #[test]

@@ -9,7 +9,11 @@ use vidalia_types::{
     AccountId, Acknowledgment, ByteString, Extension, Operation, Outcome, PublicKey, RequestBody,
     decode,
 };
-use vidalia_workflows::{Context, Observer, import::issue_entry, key_file::KeyFile};
+use vidalia_workflows::{
+    Context, Observer, WorkflowError,
+    import::{IssueReport, issue_entry},
+    key_file::KeyFile,
+};
 
 use crate::harness::{RECEIPT_COUNT, TestCluster, Workspace};
 
@@ -27,10 +31,38 @@ struct Clerk<'a> {
     workspace: &'a Workspace,
     key_file: KeyFile,
     signing_delay: Duration,
-    other_commands: &'a [String],
+    other_commands: Vec<String>,
     /// The `first_serial` and the serial of each signed request, from `RECEIPT_COUNT`.
     signed_serials: Mutex<Vec<(u64, u64)>>,
     last_outcome: Mutex<Option<Outcome>>,
+}
+
+impl<'a> Clerk<'a> {
+    fn new(workspace: &'a Workspace, other_commands: &[String], signing_delay: Duration) -> Self {
+        Self {
+            workspace,
+            key_file: KeyFile::derive_test_key(AccountId(0)),
+            signing_delay,
+            other_commands: other_commands.to_vec(),
+            signed_serials: Mutex::default(),
+            last_outcome: Mutex::default(),
+        }
+    }
+
+    async fn issue_entry(
+        &self,
+        cluster: &TestCluster,
+        entry: Entry,
+    ) -> Result<IssueReport, WorkflowError> {
+        let context = Context {
+            client: &cluster.create_client(),
+            account: AccountId(0),
+            key: self,
+            cache_file: &self.workspace.get_path("cache"),
+            observer: self,
+        };
+        issue_entry(context, entry, false).await
+    }
 }
 
 impl Observer for Clerk<'_> {
@@ -39,7 +71,7 @@ impl Observer for Clerk<'_> {
     }
 
     fn listen_for_interruption(&self) -> io::Result<BoxFuture<'static, ()>> {
-        for command in self.other_commands {
+        for command in &self.other_commands {
             self.workspace.check_write(0, command, 0);
         }
         Ok(pending().boxed())
@@ -81,22 +113,8 @@ async fn issue_after_commands(
     let cluster = TestCluster::start().await;
     let workspace = &cluster.workspace;
     std::fs::write(workspace.get_path("book.csv"), BOOK).unwrap();
-    let clerk = Clerk {
-        workspace,
-        key_file: KeyFile::derive_test_key(AccountId(0)),
-        signing_delay,
-        other_commands,
-        signed_serials: Mutex::default(),
-        last_outcome: Mutex::default(),
-    };
-    let context = Context {
-        client: &cluster.create_client(),
-        account: AccountId(0),
-        key: &clerk,
-        cache_file: &workspace.get_path("cache"),
-        observer: &clerk,
-    };
-    let report = (issue_entry(context, parse_entry(), false).await).unwrap();
+    let clerk = Clerk::new(workspace, other_commands, signing_delay);
+    let report = clerk.issue_entry(&cluster, parse_entry()).await.unwrap();
     let expected_outcome = [Outcome::WrongSerial, Outcome::Committed][report.issued_count];
     assert_eq!(*clerk.last_outcome.lock().unwrap(), Some(expected_outcome));
     let totals = workspace.check_command("totals --registry net/registry.json", 0);
@@ -121,6 +139,27 @@ async fn report_the_receipt_of_an_overtaking_issue_or_import_of_the_same_number(
         let (issued_count, receipt, _) = issue_after_commands(&commands, Duration::ZERO).await;
         assert_eq!((issued_count, receipt), (0, 1), "{commands:?}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_a_number_after_an_overtaking_issue_of_another_spelling() {
+    let cluster = TestCluster::start().await;
+    let workspace = &cluster.workspace;
+    for (number, other_number) in [("1001", "#1001"), ("#1002", "1002"), ("A03", "A.3")] {
+        let clerk = Clerk::new(workspace, &build_issues(&[other_number]), Duration::ZERO);
+        let entry = Entry {
+            receipt_number: number.to_owned(),
+            ..parse_entry()
+        };
+        let result = clerk.issue_entry(&cluster, entry).await;
+        let error = result.err().map(|error| format!("{error:?}"));
+        assert!(
+            (error.as_ref()).is_some_and(|error| error.contains("in another spelling")),
+            "{number}: {error:?}"
+        );
+    }
+    let totals = workspace.check_command("totals --registry net/registry.json", 0);
+    assert_eq!(totals["sites"][0]["issued_count"], RECEIPT_COUNT + 3);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -171,7 +210,7 @@ mod latency {
 
     #[tokio::test(flavor = "multi_thread")]
     async fn commit_after_four_other_clerks_without_another_check_of_the_number() {
-        let commands = build_issues(&["B-1", "B-2", "B-3", "B-4"]);
+        let commands = build_issues(&["B-1", "B-2", "B003", "#4"]);
         let expected_serials = Vec::from_iter((0..8).map(|serial| (0, serial)));
         let result = issue_after_commands(&commands, Duration::ZERO).await;
         assert_eq!(result, (1, 4, expected_serials));

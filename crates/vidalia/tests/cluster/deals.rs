@@ -363,7 +363,6 @@ async fn accept_lock_that_an_earlier_run_commits_first() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the holder's feed lacks the unlock")]
 async fn list_the_unlock_in_the_feed_of_the_holder() {
     let cluster = TestCluster::start().await;
     let workspace = &cluster.workspace;
@@ -376,11 +375,9 @@ async fn list_the_unlock_in_the_feed_of_the_holder() {
     };
     let expected = json!(["lock", "unlock"]);
     assert_eq!(list_causes("--released-by 4294967294"), expected);
-    assert_eq!(
-        list_causes(""),
-        expected,
-        "known issue: the holder's feed lacks the unlock"
-    );
+    assert_eq!(list_causes(""), expected);
+    let other_feed = workspace.check_read("changes --account 2", 0);
+    assert_eq!(other_feed["changes"], json!([]));
 }
 
 #[tokio::test]
