@@ -16,8 +16,10 @@ use prometheus_client::{
     registry::{Registry, Unit},
 };
 use tokio::sync::watch;
-use vidalia_replica::{Action, Completion, Core, FatalError, Frontend, Input, PeerDirectory};
-use vidalia_types::{OperatorId, OperatorIdentity, decode, encode};
+use vidalia_replica::{
+    Action, Completion, Core, FatalError, Frontend, Input, Message, PeerDirectory,
+};
+use vidalia_types::{OperatorId, OperatorIdentity, Recipient, decode, encode};
 
 use crate::{
     NodeError,
@@ -25,6 +27,7 @@ use crate::{
     http::CheckpointFeed,
     jobs::{JobPools, create_duration_histogram},
     packed_batch::UnpackingError,
+    rebuilding_peers::RebuildingPeers,
     stage_trace::StageTrace,
     transport::{MailSender, Mailbox, Peer, PeerTable, Transport},
     wire_message::WireMessage,
@@ -58,6 +61,7 @@ pub struct Driver<C> {
     jobs: JobPools<Completion>,
     turn_durations: Histogram,
     unpacking_failures: Counter,
+    rebuilding_peers: RebuildingPeers,
     stage_trace: Option<StageTrace>,
 }
 
@@ -99,6 +103,7 @@ impl<C: Core> Driver<C> {
             jobs,
             turn_durations,
             unpacking_failures,
+            rebuilding_peers: RebuildingPeers::default(),
             stage_trace,
         })
     }
@@ -127,6 +132,9 @@ impl<C: Core> Driver<C> {
             {
                 if let Some(trace) = &mut self.stage_trace {
                     trace.record_input(now.monotonic_ms, &input);
+                }
+                if let Input::Message { from, message } = &input {
+                    (self.rebuilding_peers).record_message(now.monotonic_ms, *from, message);
                 }
                 self.core.handle_input(now, input)?;
             }
@@ -160,8 +168,7 @@ impl<C: Core> Driver<C> {
                     if let Some(trace) = &mut self.stage_trace {
                         trace.record_output(now.monotonic_ms, to, &message);
                     }
-                    let message = WireMessage::pack_message(&self.handle.frontend, to, message);
-                    self.transport.queue_message(to, message)
+                    self.send_message(now.monotonic_ms, to, message)
                 }
                 Action::Run(job) => self.jobs.submit_job(job),
                 Action::SetPeers(peers) => self.transport.set_peers(build_peer_table(peers)),
@@ -176,6 +183,20 @@ impl<C: Core> Driver<C> {
             }
         }
         Ok(())
+    }
+
+    fn send_message(&mut self, now_ms: u64, to: Recipient, message: Message) {
+        let omitted_peers = match to {
+            Recipient::All => self.rebuilding_peers.list_omitted_peers(now_ms, &message),
+            Recipient::Operator(_) => Vec::new(),
+        };
+        let message = WireMessage::pack_message(&self.handle.frontend, to, message);
+        match omitted_peers.is_empty() {
+            true => self.transport.queue_message(to, message),
+            false => self
+                .transport
+                .queue_partial_broadcast(&omitted_peers, &message),
+        }
     }
 
     fn notify_clients(&self) {

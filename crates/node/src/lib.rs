@@ -46,6 +46,7 @@ mod node;
 mod number_index;
 mod packed_batch;
 pub mod preflight;
+mod rebuilding_peers;
 pub mod resource_usage;
 mod stage_trace;
 pub mod transport;

@@ -102,6 +102,10 @@ pub struct Report {
     pub duplicate_count: u64,
     /// The part of `unknown_count` that was never sent, because a dependency is unknown.
     pub blocked_count: u64,
+    /// Distinct validly signed requests that were sent, and of which no copy got an acknowledgment.
+    pub unacknowledged_request_count: usize,
+    /// Those that a proof from after their expiry shows never to have applied.
+    pub unapplied_request_count: usize,
     pub failed_proof_count: u64,
     /// Receipts whose final state was proved after the load.
     pub audited_receipt_count: usize,
@@ -183,6 +187,16 @@ impl fmt::Display for Report {
             self.unknown_count,
             self.failed_proof_count
         )?;
+        if self.unacknowledged_request_count > 0 {
+            let (count, total) = (
+                self.unapplied_request_count,
+                self.unacknowledged_request_count,
+            );
+            writeln!(
+                formatter,
+                "{count} of {total} unacknowledged requests provably never applied"
+            )?;
+        }
         writeln!(formatter, "acknowledgment   {}", self.acknowledgment_ms)?;
         writeln!(formatter, "submit to proof  {}", self.submit_to_proof_ms)?;
         writeln!(

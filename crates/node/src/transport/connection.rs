@@ -150,15 +150,15 @@ impl Connection {
         self.frames.get_reassembly_bytes()
     }
 
-    /// Returns whether the connection is new or has had a loss. A lossy one switches to BBR.
-    pub fn sample_losses(&mut self, now: Instant) -> bool {
+    /// A lossy connection switches to BBR.
+    pub fn sample_losses(&mut self, now: Instant) -> LossVerdict {
         let verdict = self
             .losses
             .record_sample(read_loss_sample(&self.socket), now);
         if verdict == LossVerdict::Lossy {
             select_bbr(&self.socket).ok();
         }
-        verdict != LossVerdict::NoLoss
+        verdict
     }
 
     #[cfg(test)]

@@ -163,8 +163,14 @@ impl EventLoop {
         }
     }
 
-    /// Encodes `message` once and queues it for `to`; `flush_messages` writes it.
-    pub fn queue_message(&mut self, to: Recipient, message: &impl PeerMessage) {
+    /// Encodes `message` once and queues it for `to`, except for the ascending `omitted_peers`.
+    /// `flush_messages` writes it.
+    pub fn queue_message(
+        &mut self,
+        to: Recipient,
+        omitted_peers: &[OperatorId],
+        message: &impl PeerMessage,
+    ) {
         self.update_peers();
         let (channel, now) = (message.get_channel(), Instant::now());
         let is_urgent = channel == Channel::Control && message.is_urgent();
@@ -183,7 +189,8 @@ impl EventLoop {
             Recipient::All => (OperatorId(0), OperatorId(u16::MAX)),
         };
         let mut copied_peers = Vec::new();
-        for (key, link) in self.links.range_mut((channel, first)..=(channel, last)) {
+        let links = self.links.range_mut((channel, first)..=(channel, last));
+        for (key, link) in links.filter(|(key, _)| omitted_peers.binary_search(&key.1).is_err()) {
             if !link.peer.is_former || to != Recipient::All {
                 link.push_frame(&frame, to, now);
                 self.unflushed_links.push(*key);
@@ -281,10 +288,9 @@ impl EventLoop {
         }
         self.next_loss_sample_at = now + losses::SAMPLE_INTERVAL;
         let members = self.links.values_mut().filter(|link| !link.peer.is_former);
-        let peers = members.filter_map(|link| {
-            (link.connection.as_mut()?.sample_losses(now)).then_some(link.operator)
-        });
-        self.recent_losses.record_losses(peers, now);
+        let verdicts = members
+            .filter_map(|link| Some((link.operator, link.connection.as_mut()?.sample_losses(now))));
+        self.recent_losses.record_verdicts(verdicts, now);
     }
 
     pub(super) fn enforce_memory_budget(&mut self, now: Instant) {

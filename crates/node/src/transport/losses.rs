@@ -67,7 +67,9 @@ pub fn read_loss_sample(socket: &impl AsFd) -> io::Result<LossSample> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LossVerdict {
     NoLoss,
-    /// The connection is new, or has lost a further segment.
+    /// The connection is new, so nothing is known.
+    Unknown,
+    /// It has lost a further segment.
     Loss,
     /// It has lost a second one within `LOSSY_INTERVAL`, or cannot be sampled.
     Lossy,
@@ -95,7 +97,7 @@ impl LossCounter {
             return LossVerdict::Lossy;
         };
         let Some(previous) = self.previous.replace(sample) else {
-            return LossVerdict::Loss;
+            return LossVerdict::Unknown;
         };
         if sample.reordered_count != previous.reordered_count {
             self.last_gap_at = Some(now);
@@ -117,18 +119,36 @@ impl LossCounter {
     }
 }
 
-/// The time of the last loss to each peer that has had one within `COPY_DURATION`.
+/// The times of the last loss and of the last new connection to each peer, within `COPY_DURATION`.
 #[derive(Default)]
-pub struct RecentLosses(BTreeMap<OperatorId, Instant>);
+pub struct RecentLosses {
+    losses: BTreeMap<OperatorId, Instant>,
+    /// A peer's restart says nothing about the path to the others.
+    connections: BTreeMap<OperatorId, Instant>,
+}
 
 impl RecentLosses {
-    pub fn record_losses(&mut self, peers: impl Iterator<Item = OperatorId>, now: Instant) {
-        self.0.retain(|_, time| now < *time + COPY_DURATION);
-        self.0.extend(peers.map(|peer| (peer, now)));
+    pub fn record_verdicts(
+        &mut self,
+        verdicts: impl Iterator<Item = (OperatorId, LossVerdict)>,
+        now: Instant,
+    ) {
+        for times in [&mut self.losses, &mut self.connections] {
+            times.retain(|_, time| now < *time + COPY_DURATION);
+        }
+        for (peer, verdict) in verdicts {
+            match verdict {
+                LossVerdict::NoLoss => None,
+                LossVerdict::Unknown => self.connections.insert(peer, now),
+                LossVerdict::Loss | LossVerdict::Lossy => self.losses.insert(peer, now),
+            };
+        }
     }
 
     pub fn needs_copy(&self, peer: OperatorId) -> bool {
-        self.0.len() >= MIN_COMMON_PEER_COUNT || self.0.contains_key(&peer)
+        self.losses.len() >= MIN_COMMON_PEER_COUNT
+            || self.losses.contains_key(&peer)
+            || self.connections.contains_key(&peer)
     }
 }
 
@@ -176,7 +196,7 @@ mod tests {
 
         let (mut counter, start) = (LossCounter::default(), Instant::now());
         for (seconds, acknowledged_bytes, lost_count, expected) in [
-            (0, 1, 0, Loss),
+            (0, 1, 0, Unknown),
             // The peer pauses, and then reports a duplicate.
             (1, 2, 1, NoLoss),
             (2, 2, 2, NoLoss),
@@ -207,13 +227,18 @@ mod tests {
     #[test]
     fn copy_to_all_peers_while_several_have_recent_losses() {
         let (mut losses, start) = (RecentLosses::default(), Instant::now());
-        for (seconds, peers, expected) in [
-            (0, 0..3, [true, false, false]),
-            (20, 3..4, [true, true, true]),
-            (31, 0..0, [false, true, false]),
-            (51, 0..0, [false, false, false]),
+        for (seconds, peers, verdict, expected) in [
+            (0, 0..3, LossVerdict::Loss, [true, false, false]),
+            (20, 3..4, LossVerdict::Loss, [true, true, true]),
+            (31, 0..0, LossVerdict::Loss, [false, true, false]),
+            (51, 0..0, LossVerdict::Loss, [false, false, false]),
+            (52, 0..9, LossVerdict::Unknown, [true, true, false]),
+            (82, 0..9, LossVerdict::NoLoss, [false, false, false]),
         ] {
-            losses.record_losses(peers.map(OperatorId), start + Duration::from_secs(seconds));
+            losses.record_verdicts(
+                peers.map(|id| (OperatorId(id), verdict)),
+                start + Duration::from_secs(seconds),
+            );
             assert_eq!(
                 [0, 3, 9].map(|id| losses.needs_copy(OperatorId(id))),
                 expected

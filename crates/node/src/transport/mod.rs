@@ -204,7 +204,7 @@ impl<M: PeerMessage> Transport<M> {
     /// Queues `message`, or drops it for each recipient that is unknown or whose queue is full.
     pub fn queue_message(&mut self, to: Recipient, message: M) {
         if message.get_channel() != Channel::Bulk {
-            return self.event_loop.queue_message(to, &message);
+            return self.event_loop.queue_message(to, &[], &message);
         }
         let senders = match to {
             Recipient::All => &self.bulk_senders[..],
@@ -221,6 +221,11 @@ impl<M: PeerMessage> Transport<M> {
                     .inc();
             }
         }
+    }
+
+    /// Queues `message`, which is not for `Bulk`, for all peers but the ascending `omitted_peers`.
+    pub fn queue_partial_broadcast(&mut self, omitted_peers: &[OperatorId], message: &M) {
+        (self.event_loop).queue_message(Recipient::All, omitted_peers, message);
     }
 
     /// Writes the queued messages, waits until `deadline` at the latest for input or a
@@ -274,7 +279,7 @@ fn run_bulk_loop<M: PeerMessage>(
             notifier.notify_loop();
         }
         for (to, message) in outbound.drain_items() {
-            event_loop.queue_message(to, &*message);
+            event_loop.queue_message(to, &[], &*message);
         }
         event_loop.flush_messages();
     }

@@ -688,3 +688,21 @@ fn stop_copies_to_a_peer_without_recent_loss() {
     event_loop.sample_losses(Instant::now() + Duration::from_secs(31));
     assert_eq!(count_copies(&mut network), 0);
 }
+
+#[test]
+fn omit_peer_from_a_partial_broadcast() {
+    let mut network = Network::start(3);
+    (1..3).for_each(|peer| network.check_delivery(0, peer));
+    network.run_for(SETTLING_TIME);
+    (network.endpoints.iter_mut()).for_each(|endpoint| endpoint.inbox.clear());
+    let [partial, last] = [1, 2].map(|byte| TestMessage(Channel::Lane, vec![byte]));
+    let transport = &mut network.endpoints[0].transport;
+    transport.queue_partial_broadcast(&[OperatorId(1)], &partial);
+    transport.queue_message(Recipient::All, last.clone());
+    let [partial, last] = [partial, last].map(|message| (OperatorId(0), message));
+    network.run_until(|network| {
+        (network.endpoints[1..].iter()).all(|endpoint| endpoint.inbox.contains(&last))
+    });
+    let has_partial = |peer: usize| network.endpoints[peer].inbox.contains(&partial);
+    assert_eq!([1, 2].map(has_partial), [false, true]);
+}

@@ -9,6 +9,9 @@ mod leaders;
 mod observer;
 pub mod scheduler;
 mod signer;
+mod unacknowledged;
+
+use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
 use tokio::task::{JoinSet, block_in_place};
@@ -27,6 +30,7 @@ use self::{
     observer::{OperatorMonitor, observe_checkpoints},
     scheduler::{Scheduler, SendOptions},
     signer::WorkloadSigner,
+    unacknowledged::{count_unapplied_requests, list_unacknowledged_requests},
 };
 use crate::{
     check::check_histories,
@@ -135,6 +139,8 @@ pub async fn run_load<F: Future<Output = ()>>(
     let report = block_in_place(|| Report {
         violations: check_histories(std::slice::from_ref(&history)),
         audited_receipt_count: *audit.as_ref().unwrap_or(&0),
+        unacknowledged_request_count: list_unacknowledged_requests(&history).len(),
+        unapplied_request_count: count_unapplied_requests(&history),
         failures: Vec::from_iter(audit.err()),
         client: statistics,
         driver_cpu_seconds,
@@ -226,11 +232,16 @@ async fn fetch_initial_states(client: &Client, ids: &[ReceiptId]) -> Result<Init
 }
 
 /// Adds proofs of the final state of a sample of the receipts to `history`, so that the checker
-/// notices a lost write that no later step touched. Returns their number.
+/// notices a lost write that no later step touched, and of each receipt with an unacknowledged request.
+/// Returns their number.
 async fn audit_receipts(client: &Client, history: &mut History) -> Result<usize, String> {
     // The receipts are in the arbitrary order of a hash map.
     let sample = history.receipts.iter().take(MAX_AUDITED_RECEIPTS);
-    let ids: Vec<ReceiptId> = sample.map(|state| state.id).collect();
+    let unacknowledged = list_unacknowledged_requests(history)
+        .into_iter()
+        .map(|write| write.receipt);
+    let ids = BTreeSet::from_iter(sample.map(|state| state.id).chain(unacknowledged));
+    let ids = Vec::from_iter(ids);
     let proofs = (client.fetch_proofs(&ids, ProofTarget::get_current()).await)
         .map_err(|error| format!("cannot prove the final state: {error}"))?;
     history.proofs.extend(proofs.iter().map(ProofRecord::from));
