@@ -19,6 +19,7 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [Who verifies which dealing, and what an operator persists](decisions/ceremony-scheduling.md)
 - [Client failover](decisions/client-failover.md)
 - [Verifiers in three languages](decisions/client-packages.md)
+- [Clients and peers of a saturated registry](decisions/clients-under-overload.md)
 - [Steps of the operators' clocks](decisions/clock-steps.md)
 - [Refreshing the committee, and refusing a receipt without one](decisions/committee-refresh-and-absence.md)
 - [One table of obligations](decisions/complaints.md)

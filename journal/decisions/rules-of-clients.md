@@ -17,7 +17,7 @@ must make the same decisions on its vectors.
 | Answer deadline | The same from the head, at least 500 ms and at first 800 ms. That of an open write follows the estimate downward. Each part of a large response restarts it, up to 5 s from the call's start. |
 | Hedge | A late call stays open, and another operator gets the same bytes, preferably one that responded in the last 100 ms. A second one does too if that one has not responded in 10 s, or if the late call is a write with its head, and not that write's first late call. |
 | Retry | A failed call is replaced at once five times, then after 50 ms, doubling to 1 s, with jitter. Those later calls rotate through all operators, avoided or not: to a random one that the exchange has not called, or else to the one that it called longest ago. A write that is still pending after 10 s, or a read after 5 s, is replaced too. |
-| Refusal | `Retry-After` holds for all calls of that kind, up to 5 s. The second failed call in a row counts as a refusal of 32 ms, and each further one doubles that, up to 1 s. The operator then gets as many open calls as it had admitted, at least 4, and one more for each answer. An exchange that finds no operator waits 50 ms, doubling to 1 s. For a write without a call or an answer, it doubles with each 64 older writes that wait too, also after its own refusal. Such a write starts no call while those groups of 64 need all free calls. |
+| Refusal | `Retry-After` holds for all calls of that kind, up to 5 s. The second failed call in a row counts as a refusal of 32 ms, and each further one doubles that, up to 1 s. The operator then gets as many open calls as it had admitted, at least 4, and one more for each answer. An exchange that finds no operator waits 50 ms, doubling to 1 s. For a write without a call or an answer, it doubles with each 64 older writes that wait too, also after its own refusal. Such a write starts no call while those groups of 64 need all free calls. [Later changes](clients-under-overload.md). |
 | Expiry, in Rust | While over `f` operators have refused a write in the last 10 s, a request in the second half of its lifetime that expires within the median latency is in [no further call](expiring-writes.md). |
 
 A late call is *overtaken* if most operators that have since answered did so for a later call or
