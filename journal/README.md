@@ -359,6 +359,7 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [Another user's key file could name a command to run](bugs/commands/signer-file-of-other-owner.md)
 - [`split` blamed decimal places for an amount in another unit](bugs/commands/split-in-other-unit.md)
 - [A failed `--output` hid a commit](bugs/commands/status-2-after-commit.md)
+- [`status` passed with a lost escrow key, and failed for a node of 0.3.0](bugs/commands/status-misjudges-the-escrow-key.md)
 - [`status` reported another operator](bugs/commands/status-of-other-operator.md)
 - [`status` and `doctor` passed although the operator could not serve or rebuild](bugs/commands/status-passes-without-archive-or-group-key.md)
 - [`status` succeeded in the middle of a backfill](bugs/commands/status-succeeds-during-backfill.md)
@@ -478,6 +479,8 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [A cancelled switch in restored data replaced the record of the next committee](bugs/membership/replayed-switch-overwrites-successor.md)
 - [A recipient counted toward a switch before it knew that its share was erased](bugs/membership/report-precedes-execution.md)
 - [Two restores during a ceremony lost the group key](bugs/membership/restores-during-a-ceremony-lose-the-group-key.md)
+- [Two stalled ceremonies had no timeout](bugs/membership/stalled-ceremony-has-no-timeout.md)
+- [A change of members lost the group key if recipients lost their keys after reporting](bugs/membership/switch-rests-on-old-reports.md)
 - [A switch did not wait for a holder that was silent for 5 s](bugs/membership/switch-skips-silent-holder.md)
 - [Newcomers without vote keys reported ready after a declared loss](bugs/membership/undone-removal-admits-erased-vote-keys.md)
 - [An unwritable secrets directory ended the process](bugs/membership/unwritable-secrets.md)
@@ -518,7 +521,7 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [An earlier restart document halted the members during a later change](bugs/restarts/past-restart-halts-later-change.md)
 - [A restart that the previous release had applied looked like restored secrets](bugs/restarts/previous-release-restart-is-copied.md)
 - [An intact operator joined a fork whose first blocks were pruned](bugs/restarts/pruned-fork.md)
-- [A reboot without the data volume still makes its log distrusted](bugs/restarts/reboot-without-the-data-volume.md)
+- [A reboot without the data volume made its log distrusted](bugs/restarts/reboot-without-the-data-volume.md)
 - [A rebuild deleted the only snapshots with acknowledged transfers](bugs/restarts/rebuild-deletes-newest-snapshots.md)
 - [After a switch, a wiped member installed a snapshot that was declared lost](bugs/restarts/rebuild-installs-lost-snapshot.md)
 - [Data of lost blocks was still served after a restart](bugs/restarts/remains-of-lost-blocks.md)
@@ -650,6 +653,7 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [A backfill kept its peers' deleted snapshots open](bugs/sync/backfill-pins-deleted-snapshots.md)
 - [A new target during the listing of the terms stalled the rebuild](bugs/sync/changed-snapshot-during-listing.md)
 - [A transient read error hid a checkpoint from peers until a restart](bugs/sync/checkpoints-are-never-rechecked.md)
+- [One damaged chunk in the only copy of old terms blocks wiped operators](bugs/sync/damaged-only-copy-of-old-terms.md)
 - [Snapshot downloads kept an operator from catching up](bugs/sync/download-starves-catch-up.md)
 - [Block signatures left with their holders](bugs/sync/handover-omits-block-signatures.md)
 - [No backfill passed blocks that all had pruned](bugs/sync/history-below-pruned-blocks.md)

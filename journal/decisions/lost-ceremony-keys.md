@@ -31,9 +31,8 @@ A failing escrow or archive does not fail `/readyz`, because a load balancer wou
 
 ## Limits
 
-In a change of members, those that leave count toward the quorum for the final block, and a newcomer has no vote to withhold. If over a third of the next committee lose their keys after their reports,
-and no withdrawal cancels the switch in time, the old shares are erased and the group key is lost without an escrow. This is open:
-`keep_group_key_if_two_of_four_next_members_lose_their_keys_before_the_final_block` is expected to fail.
+In a change of members, those that leave count toward the quorum for the final block, and a newcomer has no vote to withhold. From version 5, voters therefore
+[poll the recipients](../bugs/membership/switch-rests-on-old-reports.md).
 
 If over a third lose their keys between their votes for the final block and the handover, the registry halts with the old shares intact. It then needs `escrow restore`, or a restart that abandons that block.
 Under protocol version 4 a refresh that no quorum can decrypt stays pending, with frequent changes of the leader, until version 5 is active.

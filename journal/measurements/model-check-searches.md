@@ -26,7 +26,7 @@ stay in flight for ever, and a restore returns to the first start. No commits ma
 |---|---|---|---|
 | One proposal's votes stay in flight | 4 | 2 | 63,215 |
 | Confirmed operators confirm others | 5 | 3 | 110,400 |
-| A start without the data volume, then with it or an older log | 4 | 2 | 7,320 |
+| A start without the data volume or on a damaged log, then with the intact or an older log | 4 | 2 | 11,277 |
 | A restart document | 2 | 3 | 11,775 |
 | A document and final blocks | 2 | 2 | 30,920 |
 | Restores to the previous epoch, whose other members still answer | 4 | 2 | 44,596 |

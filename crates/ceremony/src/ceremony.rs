@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use vidalia_crypto::{EntropySource, EpochKeys};
-use vidalia_governance::{CeremonySummary, Governance, GovernanceOperation};
+use vidalia_governance::{CeremonyId, CeremonySummary, Governance, GovernanceOperation};
 use vidalia_storage::FileSystem;
 use vidalia_types::{Checkpoint, Genesis, Job, Now, OperatorId, Period, Queue, RegistryId};
 
@@ -316,6 +316,11 @@ impl Ceremony {
     pub fn lacks_next_share(&self, governance: &Governance) -> bool {
         (governance.get_running_ceremony())
             .is_some_and(|ceremony| self.shares.lacks_share(ceremony, self.operator))
+    }
+
+    /// Returns whether the operator holds its share of `ceremony`, which may still be running.
+    pub fn has_share(&self, ceremony: CeremonyId) -> bool {
+        self.shares.store.get_ring().has_share(ceremony)
     }
 
     pub fn get_status(&self) -> CeremonyStatus {

@@ -160,6 +160,22 @@ fn decrypt_secrets(ciphertext: Ciphertext, key: &EscrowKey) -> Option<EscrowedSe
     decode(&bytes).ok()
 }
 
+/// Returns whether `directory` has a file of `identity` that is encrypted to `recipient`.
+pub fn has_escrow_file(
+    directory: &dyn FileSystem,
+    identity: &OperatorIdentity,
+    recipient: EscrowPublicKey,
+) -> StorageResult<bool> {
+    for name in directory.list_files_with_prefix(&format_prefix(identity))? {
+        if name.ends_with(SUFFIX)
+            && read_ciphertext(directory, &name)?.is_some_and(|file| file.recipient == recipient)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Returns the name and the content of each file in `directory` that `key` decrypts.
 pub fn read_escrow_files(
     directory: &dyn FileSystem,

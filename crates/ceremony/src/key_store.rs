@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use vidalia_governance::Governance;
 use vidalia_storage::{FileSystem, StorageError, StorageResult};
 use vidalia_types::{EscrowPublicKey, Job, OperatorId, OperatorIdentity, Queue};
@@ -32,8 +32,16 @@ pub struct KeyFileStatus {
     pub foreign_files: Vec<String>,
     /// Why the last access to the escrow directory has failed.
     pub escrow_error: Option<String>,
-    /// The key to which the escrow was last encrypted.
-    pub escrow_public_key: Option<EscrowPublicKey>,
+    /// The key to which the escrow was last encrypted, if any. Release 0.3.0 omits the field.
+    #[serde(default, deserialize_with = "deserialize_present_key")]
+    pub escrow_public_key: Option<Option<EscrowPublicKey>>,
+}
+
+/// Tells `null` from a missing field.
+fn deserialize_present_key<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Option<EscrowPublicKey>>, D::Error> {
+    Deserialize::deserialize(deserializer).map(Some)
 }
 
 /// The progress of the quarantined files toward their erasure.
@@ -178,7 +186,7 @@ impl KeyStore {
     pub fn get_status(&self) -> KeyFileStatus {
         KeyFileStatus {
             escrow_error: self.escrow.as_ref().and_then(|escrow| escrow.error.clone()),
-            escrow_public_key: self.escrow.as_ref().and_then(|escrow| escrow.public_key),
+            escrow_public_key: Some(self.escrow.as_ref().and_then(|escrow| escrow.public_key)),
             ..self.status.clone()
         }
     }

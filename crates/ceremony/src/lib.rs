@@ -35,7 +35,8 @@ mod tests;
 pub use ceremony::{Action, Ceremony, CeremonyStatus};
 pub use error::CeremonyError;
 pub use escrow_file::{
-    EscrowKey, EscrowedSecrets, format_escrow_stem, read_escrow_files, restore_from_escrow,
+    EscrowKey, EscrowedSecrets, format_escrow_stem, has_escrow_file, read_escrow_files,
+    restore_from_escrow,
 };
 pub use escrow_writer::{EscrowSettings, EscrowTarget};
 pub use identity_file::IDENTITY_FILE;

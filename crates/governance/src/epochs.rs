@@ -219,8 +219,7 @@ impl Governance {
         let timeout_ms = compute_attempt_end_ms(ceremony, self.get_member_deadline_ms())
             .saturating_sub(ceremony.started_ms);
         let has_lost_key = |operator| {
-            self.require_member(operator).is_ok()
-                && (ceremony.has_withdrawn(operator) || self.is_key_replaced(ceremony, operator))
+            self.require_member(operator).is_ok() && self.has_lost_key(ceremony, operator)
         };
         self.rules.has_version(ProtocolVersion::V5)
             && (self.find_switch_due_ms(ceremony))
@@ -228,9 +227,11 @@ impl Governance {
             && ceremony.iterate_unready().any(has_lost_key)
     }
 
-    fn is_key_replaced(&self, ceremony: &CeremonyState, operator: OperatorId) -> bool {
-        (ceremony.find_encryption_key(operator))
-            .is_some_and(|key| Some(key) != self.find_registered_key(operator))
+    /// Returns whether the unready `operator` has withdrawn its report or registered another key.
+    fn has_lost_key(&self, ceremony: &CeremonyState, operator: OperatorId) -> bool {
+        ceremony.has_withdrawn(operator)
+            || (ceremony.find_encryption_key(operator))
+                .is_some_and(|key| Some(key) != self.find_registered_key(operator))
     }
 
     fn start_ceremony_if_due(&mut self, now_ms: u64) {
@@ -352,23 +353,25 @@ impl Governance {
         due_times_ms.into_iter().flatten().min()
     }
 
-    /// Returns when a recipient that replaced its key restarts `ceremony`. That needs a timeout
+    /// Returns when a recipient that has lost its key restarts `ceremony`. That needs a timeout
     /// without an agreement, and the timeout doubles with each attempt. It is short after a withdrawal
-    /// if more recipients than can be faulty have replaced their keys, since no quorum is then left.
+    /// if more recipients than can be faulty have lost their keys, since no quorum is then left.
     fn find_rekeying_due_ms(&self, ceremony: &CeremonyState) -> Option<u64> {
-        let is_key_replaced = |operator: &OperatorId| self.is_key_replaced(ceremony, *operator);
-        let replaced_count = ceremony.iterate_unready().filter(is_key_replaced).count();
-        let timeout_ms = match replaced_count > ceremony.committee.get_fault_limit() {
+        let has_lost_key = |operator: &OperatorId| self.has_lost_key(ceremony, *operator);
+        let lost_count = ceremony.iterate_unready().filter(has_lost_key).count();
+        // A request that is due later, perhaps in years, must not postpone the restart.
+        let interruption_ms = compute_attempt_end_ms(ceremony, MIN_INTERRUPTION_TIMEOUT_MS);
+        let timeout_ms = match lost_count > ceremony.committee.get_fault_limit() {
             true if ceremony.has_lost_ready_quorum() => self.get_member_deadline_ms(),
             // A further attempt for the roster would double the wait of a lost share for its own.
             _ if self.rules.has_version(ProtocolVersion::V5)
-                && self.find_interruption_due_ms(ceremony).is_some() =>
+                && self.find_interruption_due_ms(ceremony) == Some(interruption_ms) =>
             {
                 return None;
             }
             _ => (self.rules.parameters.switch_deadline_ms).max(MIN_ATTEMPT_TIMEOUT_MS),
         };
-        (ceremony.agreement.is_none() && replaced_count > 0)
+        (ceremony.agreement.is_none() && lost_count > 0)
             .then(|| compute_attempt_end_ms(ceremony, timeout_ms))
     }
 

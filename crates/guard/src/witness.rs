@@ -36,6 +36,11 @@ pub struct WitnessAnswer {
     pub signed_block: SignedBlock,
 }
 
+/// Returns whether the last vote of `state` names a block, and so identifies a log.
+fn has_voted_block(state: &SafetyState) -> bool {
+    state.last_vote.block_hash != BlockHash::default()
+}
+
 /// Returns the vote state at a start, from the `logged` and the `witnessed` one. The witness is
 /// written first, so it is behind the log only if another copy of the operator has run.
 pub fn select_vote_state(
@@ -51,12 +56,16 @@ pub fn select_vote_state(
     };
     match logged {
         Some(logged) if get_order(&logged) > get_order(&state) => return Some(logged),
-        Some(logged) if logged.last_vote == state.last_vote => return Some(state),
         // A start without this log, as on an unmounted volume, has cast no vote and lost nothing.
+        Some(logged) if logged.last_vote == state.last_vote => {
+            state.is_vote_log_incomplete &=
+                logged.is_vote_log_incomplete || has_voted_block(&state);
+            return Some(state);
+        }
         Some(logged)
             if logged.epoch == state.epoch
                 && logged.last_vote.round >= state.last_vote.round
-                && state.last_vote.block_hash == BlockHash::default() =>
+                && !has_voted_block(&state) =>
         {
             let locks = [state.lock, logged.lock];
             return Some(SafetyState {
@@ -86,10 +95,10 @@ pub fn build_lost_vote_state() -> SafetyState {
 }
 
 /// Returns whether `selected` is from a log that the `witnessed` state cannot tell from an older
-/// copy, because it has no round. A confirmation of that witness does not cover such a log.
+/// copy, because it has no round or the log no vote. A confirmation of that witness does not cover such a log.
 pub fn is_vote_log_unwitnessed(selected: &SafetyState, witnessed: &SafetyState) -> bool {
     witnessed.is_vote_log_incomplete
-        && witnessed.last_vote.round == Round::default()
+        && (witnessed.last_vote.round == Round::default() || !has_voted_block(selected))
         && !selected.is_vote_log_incomplete
 }
 
@@ -181,14 +190,17 @@ impl ChainGuard {
     }
 
     /// Returns whether the operator must now compute its fence. `reachable` are the other members
-    /// that it hears.
+    /// that it hears. It waits while `votes` is incomplete: it cannot vote then, and the fence would
+    /// put the witness above the last vote of an intact log on an unmounted volume.
     pub fn is_fence_due(
         &self,
         now_ms: u64,
+        votes: &SafetyState,
         mut reachable: impl Iterator<Item = OperatorId>,
     ) -> bool {
         self.find_poll().is_some_and(|poll| {
             poll.fence.is_none()
+                && !votes.is_vote_log_incomplete
                 && poll.has_confirmers(|_| true)
                 && poll.threshold_ms.is_some_and(|threshold_ms| {
                     now_ms >= threshold_ms + MAX_WAIT_MS
@@ -257,14 +269,25 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: a start without the initial log makes it distrusted")]
     fn trust_initial_log_after_a_reboot_and_a_start_without_it() {
         let (logged, witnessed) = (SafetyState::default(), build_lost_vote_state());
-        let state = select_vote_state(Some(logged), Some(witnessed)).unwrap();
-        assert!(
-            !state.is_vote_log_incomplete,
-            "known issue: a start without the initial log makes it distrusted"
+        assert_eq!(
+            select_vote_state(Some(logged), Some(witnessed)),
+            Some(logged)
         );
+        assert!(is_vote_log_unwitnessed(&logged, &witnessed));
+    }
+
+    #[test]
+    fn end_confirmation_if_a_returning_log_has_only_the_round_of_its_last_vote() {
+        let mut logged = SafetyState::default();
+        logged.last_vote.round.index = 3;
+        let witnessed = select_vote_state(None, Some(logged)).unwrap();
+        assert_eq!(
+            select_vote_state(Some(logged), Some(witnessed)),
+            Some(logged)
+        );
+        assert!(is_vote_log_unwitnessed(&logged, &witnessed));
     }
 
     #[test]

@@ -13,7 +13,11 @@ use vidalia_storage::{
 };
 use vidalia_types::{EscrowPublicKey, OperatorIdentity};
 
-use crate::{config::Config, directory_marker::PathRecord};
+use crate::{
+    config::Config,
+    directory_marker::PathRecord,
+    escrow_key::{format_lost_key_name, format_secured_key_name},
+};
 
 /// In the secrets directory: the last path of the escrow directory.
 const PATH_FILE: &str = "escrow-directory.public";
@@ -68,6 +72,25 @@ impl EscrowDirectory<'_> {
         }
     }
 
+    /// Marks the directory while the key of `public_key` is in the secrets. A key that has left them
+    /// together with `PATH_FILE` was lost with them, and not moved offline.
+    fn track_secured_key(&self, public_key: EscrowPublicKey) -> StorageResult<()> {
+        let key_name = format_secured_key_name(public_key);
+        let marker_name = format!("{}.holds-{key_name}", format_escrow_stem(self.identity));
+        let has_key = self.secrets.open_file(&key_name)?.is_some();
+        match (has_key, self.directory.open_file(&marker_name)?.is_some()) {
+            (true, false) => write_atomic_file(self.directory, &marker_name, FORMAT_VERSION, &()),
+            (false, true) => {
+                if self.secrets.open_file(PATH_FILE)?.is_none() {
+                    let name = format_lost_key_name(public_key);
+                    write_atomic_file(self.secrets, &name, FORMAT_VERSION, &())?;
+                }
+                self.directory.remove_file(&marker_name)
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Like `check_target`, and then marks the directory as used with `public_key`.
     fn mark_target(&self, public_key: EscrowPublicKey) -> StorageResult<()> {
         let mut used_keys = self.check_target(public_key)?;
@@ -76,6 +99,7 @@ impl EscrowDirectory<'_> {
             let name = self.format_marker_name();
             write_atomic_file(self.directory, &name, FORMAT_VERSION, &used_keys)?;
         }
+        self.track_secured_key(public_key)?;
         self.get_path_record().store_path(self.directory)
     }
 }
@@ -186,6 +210,29 @@ mod tests {
             .save_file(&directory.path().join("config.toml"))
             .unwrap();
         assert!(open_target().unwrap_err().contains("restart the operator"));
+    }
+
+    #[test]
+    fn record_loss_of_a_key_only_if_it_has_left_with_the_secrets() {
+        for is_moved_offline in [false, true] {
+            let (directory, secrets) = (tempfile::tempdir().unwrap(), MemoryFileSystem::new());
+            let (config, key) = (save_config(directory.path(), 1), EscrowPublicKey([1; 32]));
+            secrets.create_file(&format_secured_key_name(key)).unwrap();
+            assert_eq!(start_escrow(&config, &secrets)(), Ok(1));
+            if is_moved_offline {
+                secrets.remove_file(&format_secured_key_name(key)).unwrap();
+                assert_eq!(start_escrow(&config, &secrets)(), Ok(1));
+            }
+            let replaced = MemoryFileSystem::new();
+            assert_eq!(start_escrow(&config, &replaced)(), Ok(1));
+            let is_lost = [secrets, replaced].map(|secrets| {
+                secrets
+                    .open_file(&format_lost_key_name(key))
+                    .unwrap()
+                    .is_some()
+            });
+            assert_eq!(is_lost, [false, !is_moved_offline]);
+        }
     }
 
     #[test]

@@ -68,10 +68,19 @@ pub fn load_escrow_key(path: &Path) -> Result<EscrowKey, FileError> {
     parse_key().ok_or_else(|| FileError::new(path, expected))
 }
 
-/// Returns where the secrets directory keeps the key of `public_key`. No key replaces another.
+/// Returns the name of the key of `public_key` in the secrets directory. No key replaces another.
+pub(crate) fn format_secured_key_name(public_key: EscrowPublicKey) -> String {
+    format!("escrow-{:.16}.key", public_key.to_string())
+}
+
+/// Returns the name of the file in the secrets directory that says that this key was lost.
+pub fn format_lost_key_name(public_key: EscrowPublicKey) -> String {
+    format_secured_key_name(public_key) + ".lost"
+}
+
+/// Returns where the secrets directory keeps the key of `public_key`.
 pub fn build_secured_key_path(config: &Config, public_key: EscrowPublicKey) -> PathBuf {
-    let name = format!("escrow-{:.16}.key", public_key.to_string());
-    config.secrets_directory.join(name)
+    (config.secrets_directory).join(format_secured_key_name(public_key))
 }
 
 /// Moves `ESCROW_KEY_FILE` to the secrets directory if it decrypts the escrow of `config`. The

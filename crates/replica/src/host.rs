@@ -6,7 +6,7 @@ use rand::RngExt;
 use rand_chacha::ChaCha12Rng;
 use vidalia_ceremony::{Ceremony, CeremonyStatus};
 use vidalia_consensus::LocalOperator;
-use vidalia_governance::Governance;
+use vidalia_governance::{CeremonyState, Governance};
 use vidalia_guard::ChainGuard;
 use vidalia_ledger::{LedgerContext, LedgerReader};
 use vidalia_storage::SignatureWriter;
@@ -24,6 +24,7 @@ use crate::{
     lost_addresses::LostAddresses,
     peer_server::PeerServer,
     recorded_conflict::RecordedConflict,
+    share_poll::SharePoll,
     signed_block::SignedBlockFile,
     value_file::ValueFile,
 };
@@ -35,6 +36,7 @@ pub(crate) struct Host {
     pub frontend: Frontend,
     pub guard: ChainGuard,
     pub probe: AncestryProbe,
+    pub share_poll: SharePoll,
     pub log: LogWriter,
     pub block_signatures: SignatureWriter,
     pub ceremony: Ceremony,
@@ -132,6 +134,11 @@ impl Host {
                 .ok()
                 .map(|proof| ProbeMessage::Committee(proof.into())),
             Some(ProbeAction::AddPeers(peers)) => return self.add_peers(peers),
+            Some(ProbeAction::ConfirmShare(nonce, ceremony)) => (self.ceremony.has_share(ceremony))
+                .then_some(ProbeMessage::ShareReply(nonce, ceremony)),
+            Some(ProbeAction::RecordShare { ceremony, sent_ms }) => {
+                return (self.share_poll).record_reply(now.monotonic_ms, from, ceremony, sent_ms);
+            }
             None => None,
         };
         if let Some(reply) = reply {
@@ -143,6 +150,18 @@ impl Host {
         let (guard, peers) = (&mut self.guard, &self.peers.current);
         for (peer, request) in self.probe.poll_requests(guard, now.monotonic_ms, peers) {
             self.send_message(Recipient::Operator(peer), Message::Ancestry(request));
+        }
+    }
+
+    /// Asks the recipients of `ceremony`, this operator included, whether they hold their shares.
+    pub fn request_share_replies(&mut self, now_ms: u64, ceremony: &CeremonyState) {
+        let request = ProbeMessage::ShareRequest(self.probe.build_nonce(now_ms), ceremony.id);
+        for recipient in &ceremony.committee.members {
+            let message = Message::Ancestry(request.clone());
+            self.send_message(Recipient::Operator(recipient.id), message);
+        }
+        if self.ceremony.has_share(ceremony.id) {
+            (self.share_poll).record_reply(now_ms, self.local.id, ceremony.id, now_ms);
         }
     }
 

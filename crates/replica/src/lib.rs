@@ -31,6 +31,7 @@ mod replay_retry;
 mod replica;
 mod restart;
 mod running;
+mod share_poll;
 mod signed_block;
 mod status;
 mod value_file;

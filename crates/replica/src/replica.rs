@@ -470,6 +470,7 @@ fn open_host(
         block_signatures: SignatureWriter::open(&*context.data, context.bulk.clone())?,
         rng: ChaCha12Rng::from_seed(entropy.draw_seed()),
         probe: AncestryProbe::new(operator, scheme, entropy.draw_seed()),
+        share_poll: Default::default(),
         actions: Vec::new(),
         peers: PeerDirectory::default(),
         sync_client: None,

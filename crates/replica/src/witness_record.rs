@@ -2,7 +2,7 @@
 //! of its disks but no reboot (`docs/protocol/witness.md`).
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vidalia_guard::SignedBlock;
+use vidalia_guard::{SignedBlock, is_vote_log_unwitnessed, select_vote_state};
 use vidalia_storage::StorageResult;
 use vidalia_types::{BlockHash, Period, RegistryId, RestartDocument, SafetyState};
 
@@ -32,6 +32,17 @@ impl WitnessRecord {
             is_confirmed: true,
             vote_state: Some(SafetyState::default()),
             ..Self::default()
+        }
+    }
+
+    /// Ends a confirmation that does not cover the `logged` state. It takes over that state, so that
+    /// the next confirmation does.
+    pub(crate) fn merge_unwitnessed_log(&mut self, logged: Option<SafetyState>) {
+        if let Some(witnessed) = self.vote_state
+            && let Some(selected) = select_vote_state(logged, Some(witnessed))
+            && is_vote_log_unwitnessed(&selected, &witnessed)
+        {
+            (self.vote_state, self.is_confirmed) = (Some(selected), false);
         }
     }
 

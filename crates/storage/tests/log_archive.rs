@@ -314,6 +314,36 @@ fn find_each_missing_object_in_one_pass_that_waits_for_an_outage() {
     }
 }
 
+/// A peak day adds 43 MB between two checks. If a check reads less, no time bounds a pass.
+#[test]
+#[should_panic(expected = "known issue: the archive grows faster than it is checked")]
+fn check_the_archived_bytes_of_ten_peak_seconds_in_one_step() {
+    let (disks, store) = (Disks::default(), Arc::<MemoryArchive>::default());
+    let (mut log, _) = disks.open_log().unwrap();
+    log.get_maintenance().set_archive_store(store.clone());
+    for height in 1..=LAST_HEIGHT + 2 {
+        let batches = vec![build_batch(0, height, 60_000); 18];
+        let record = Record::Committed {
+            block: build_block_of(height, 0, &batches),
+            batches,
+            certificate: build_certificate(height),
+        };
+        log.append(&[record], true).unwrap();
+    }
+    archive_segments(&log).unwrap();
+    store.lock_state().objects.pop_last().unwrap();
+    let (reader, mut next_height) = (open_log(&disks, &store).get_reader(), Height(1));
+    let check_count = (1..=LAST_HEIGHT).find(|_| {
+        reader.check_archived_heights(&mut next_height).unwrap();
+        reader.has_damage()
+    });
+    assert_eq!(
+        check_count.expect("one pass finds the damage"),
+        1,
+        "known issue: the archive grows faster than it is checked"
+    );
+}
+
 #[test]
 fn neither_move_nor_archive_segment_while_a_sector_is_unreadable() {
     let (disks, store) = write_local_log();

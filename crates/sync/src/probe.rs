@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rand::{RngExt, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha12Rng;
 use vidalia_crypto::SignatureScheme;
+use vidalia_governance::CeremonyId;
 use vidalia_guard::{ChainGuard, ChainReport};
 use vidalia_peers::RateLimiter;
 use vidalia_types::{
@@ -46,6 +47,10 @@ pub enum ProbeMessage {
     },
     CommitteeRequest,
     Committee(Box<CommitteeProof>),
+    /// From protocol version 5, asks a recipient whether it still holds its share of a ceremony.
+    ShareRequest(ProbeNonce, CeremonyId),
+    /// Repeats the request if it does.
+    ShareReply(ProbeNonce, CeremonyId),
 }
 
 impl ProbeMessage {
@@ -64,6 +69,13 @@ pub enum ProbeAction {
     ProveCommittee,
     /// Connect to these members of a later committee.
     AddPeers(Vec<OperatorIdentity>),
+    /// Reply with a `ProbeMessage::ShareReply` if this operator holds that share.
+    ConfirmShare(ProbeNonce, CeremonyId),
+    /// The sender has held its share of `ceremony` at or after the local time `sent_ms`.
+    RecordShare {
+        ceremony: CeremonyId,
+        sent_ms: u64,
+    },
 }
 
 #[derive(Clone, Copy)]
@@ -150,6 +162,14 @@ impl AncestryProbe {
         client.set_restart_bound(guard.find_restart_bound());
     }
 
+    /// Returns the nonce of a request that is sent at `sent_ms`.
+    pub fn build_nonce(&self, sent_ms: u64) -> ProbeNonce {
+        ProbeNonce {
+            process_id: self.process_id,
+            sent_ms,
+        }
+    }
+
     /// Returns whether any peer reports a committee after that of `epoch`.
     pub fn is_later_epoch_reported(&self, epoch: Epoch) -> bool {
         self.replies.values().any(|reply| reply.epoch > epoch)
@@ -193,13 +213,10 @@ impl AncestryProbe {
             return Vec::new();
         }
         self.next_send_ms = now_ms + RESEND_INTERVAL_MS;
-        let (process_id, sent_ms, epoch) = (self.process_id, now_ms, self.committee.epoch);
+        let (sent_ms, epoch) = (now_ms, self.committee.epoch);
         self.replies.insert(self.operator, Reply { sent_ms, epoch });
         guard.record_report(self.operator, guard.build_report());
-        let request = ProbeMessage::Request(ProbeNonce {
-            process_id,
-            sent_ms,
-        });
+        let request = ProbeMessage::Request(self.build_nonce(sent_ms));
         let mut requests = Vec::from_iter(
             (peers.iter().map(|peer| peer.id))
                 .filter(|peer| {
@@ -271,6 +288,15 @@ impl AncestryProbe {
                     .filter(|committee| committee.epoch > self.committee.epoch)?;
                 self.set_committee(guard, &committee, None);
                 Some(ProbeAction::AddPeers(committee.members))
+            }
+            ProbeMessage::ShareRequest(nonce, ceremony) => {
+                (self.reply_limiter.try_take(now_ms, from, 1))
+                    .then_some(ProbeAction::ConfirmShare(nonce, ceremony))
+            }
+            ProbeMessage::ShareReply(nonce, ceremony) => {
+                let sent_ms = nonce.sent_ms;
+                (nonce == self.build_nonce(sent_ms))
+                    .then_some(ProbeAction::RecordShare { ceremony, sent_ms })
             }
         }
     }

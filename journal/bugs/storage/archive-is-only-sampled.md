@@ -14,3 +14,6 @@ other operators remain the protection of a large archive.
 
 **Test.** `find_each_missing_object_in_one_pass_that_waits_for_an_outage` in crates/storage/tests/log_archive.rs. It
 calls the new function, so it did not run before the fix.
+
+**Open.** A peak day adds 43 MB between two checks of 1 MiB, so no time bounds a pass. Any fixed rate falls behind an archive that keeps growing.
+`check_the_archived_bytes_of_ten_peak_seconds_in_one_step` is expected to fail.

@@ -1,15 +1,34 @@
-//! From the commit of a final block to the handover that ends the epoch.
+//! From the proposal of a final block to the handover that ends the epoch.
 //!
-//! No leader takes part. Each member stops voting, and repeats the commit and its own signature to
+//! After its commit no leader takes part. Each member stops voting, and repeats the commit and its own signature to
 //! all until it has a quorum's. The caller decides whether it may sign.
 
 use vidalia_crypto::ShareSet;
-use vidalia_types::{Block, Handover, Now, QuorumCertificate};
+use vidalia_types::{Block, Handover, Height, Now, QuorumCertificate};
 
 use super::Consensus;
 use crate::{Body, Statement, safety};
 
 impl Consensus {
+    /// Returns when the final proposal that awaits this operator's vote has arrived.
+    pub fn find_final_arrival_ms(&self) -> Option<u64> {
+        let candidate = self.voter.candidate.as_ref()?;
+        (candidate.block.is_final && self.voter.is_undecided()).then_some(candidate.received_ms)
+    }
+
+    /// A final proposal that arrives after `max_ms` gets no vote until a later call covers it.
+    pub fn set_max_final_arrival_ms(&mut self, max_ms: Option<u64>) {
+        self.overrides.max_final_arrival_ms = max_ms;
+    }
+
+    /// Returns the greatest height at which the latest proposal may be final and get a vote, or 0.
+    pub(super) fn get_max_final_vote_height(&self) -> Height {
+        match self.overrides.max_final_arrival_ms {
+            Some(max_ms) if self.find_final_arrival_ms() > Some(max_ms) => Height(0),
+            _ => self.get_max_final_height(),
+        }
+    }
+
     /// Returns the final block that awaits its handover, and the certificate that commits it.
     pub fn find_final_block(&self) -> Option<(&Block, QuorumCertificate)> {
         self.chain.find_final_block()

@@ -74,3 +74,27 @@ fn cancel_ready_refresh_only_without_a_quorum_and_at_a_multiple_of_256() {
         assert_eq!(chain.governance.is_switch_ready(), expected_attempt == 0);
     }
 }
+
+/// The recipient has restored its key from the escrow after the withdrawal, so it registers none.
+#[test]
+fn restart_attempt_after_a_withdrawal_without_a_new_key() {
+    let mut chain = create_reported_chain(ProtocolVersion::V5, &[3]);
+    withdraw_report(&mut chain, 2).unwrap();
+    finish_block_after(&mut chain, DEADLINE_MS / 2);
+    assert_eq!(get_attempt(&chain), 0);
+    finish_block_after(&mut chain, DEADLINE_MS / 2);
+    assert_eq!(get_attempt(&chain), 1);
+}
+
+#[test]
+fn restart_roster_change_for_a_new_key_despite_a_request_that_is_not_due() {
+    let mut chain = create_versioned_chain(4, ProtocolVersion::V5);
+    chain.approve_change(build_replacement(&[4], &[0])).unwrap();
+    chain.advance_block(1_000);
+    let requester = chain.governance.edit_operator(OperatorId(0));
+    (requester.has_requested_reshare, requester.recovery_count) = (true, 8);
+    run_ceremony_without(&mut chain, &[2, 3]);
+    register_key(&mut chain, 3, 2).unwrap();
+    finish_block_after(&mut chain, DEADLINE_MS);
+    assert_eq!(get_attempt(&chain), 1);
+}

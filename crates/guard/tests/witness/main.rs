@@ -35,6 +35,8 @@ enum Mutation {
     ConfirmByFinalBlock,
     /// A confirmation from a start without the data volume covers any later log.
     ConfirmUnwitnessedLog,
+    /// It covers a log that has the witnessed round, although that names no block.
+    ConfirmLogWithoutBlock,
     /// Operators are restored beside a Byzantine member.
     ExceedFaultLimit,
     /// No error: the search ends at `Violation::ChainOfConfirmations`.
@@ -173,7 +175,10 @@ fn check_starts_without_the_data_volume() {
     refute_mutations(
         VOLUMES,
         Violation::ConflictingCommits,
-        &[Mutation::ConfirmUnwitnessedLog],
+        &[
+            Mutation::ConfirmUnwitnessedLog,
+            Mutation::ConfirmLogWithoutBlock,
+        ],
     );
 }
 

@@ -33,13 +33,22 @@ pub enum Step {
     },
     ReturnVolume {
         operator: usize,
-        has_rebooted: bool,
+        outage: Outage,
         logged: Votes,
     },
     Answer {
         asker: usize,
         members: [usize; 2],
     },
+}
+
+/// Why a start has lacked the intact log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outage {
+    Unmounted,
+    RebootedUnmounted,
+    /// The log's last vote is unreadable.
+    RebootedDamaged,
 }
 
 /// Stands for `f + 1` members of epoch 0 that are not in the next committee.
@@ -287,46 +296,69 @@ impl Model {
         ));
     }
 
-    /// The operator starts without its volume, and after a reboot its administrator confirms it. It
-    /// then starts with the current log or the one before its last vote. A log that stays incomplete
-    /// ends its votes, which adds no behavior.
-    fn list_volume_faults(&self, state: &State, index: usize, successors: &mut Successors) {
-        let operator = &state.operators[index];
-        let build_state = |votes: Votes| {
-            let mut safety = SafetyState::from(votes);
-            safety.last_vote.block_hash = BlockHash([u8::from(votes != Votes::default()); 32]);
-            safety
-        };
-        for has_rebooted in [false, true] {
-            let witnessed = (!has_rebooted).then(|| build_state(operator.votes));
-            let witnessed =
-                select_vote_state(None, witnessed).unwrap_or_else(build_lost_vote_state);
-            for logged in [operator.votes, operator.previous_votes] {
-                let selected = select_vote_state(Some(build_state(logged)), Some(witnessed));
-                let Some(selected) = selected.filter(|safety| !safety.is_vote_log_incomplete)
-                else {
-                    continue;
-                };
-                let mut next = state.clone();
-                next.fault_count += 1;
-                let restarted = &mut next.operators[index];
-                restarted.votes = selected.into();
-                if has_rebooted {
-                    restarted.guard.accept_secrets();
-                }
-                if is_vote_log_unwitnessed(&selected, &witnessed)
-                    && !self.has_mutation(Mutation::ConfirmUnwitnessedLog)
-                {
-                    restarted.guard.record_missing_witness();
-                    (restarted.guard).start_witness_poll(&build_committee(selected.epoch));
-                }
-                let step = Step::ReturnVolume {
-                    operator: index,
-                    has_rebooted,
-                    logged,
-                };
-                successors.push((step, next));
+    /// Lists the witness after a start without the intact log, and the log of the next start. A last
+    /// vote names no block after a fence or a restart.
+    fn list_returning_logs(operator: &Operator) -> Vec<(Outage, SafetyState, SafetyState)> {
+        let mut cases = Vec::new();
+        for has_block in [false, true] {
+            let build_state = |votes: Votes| {
+                let mut safety = SafetyState::from(votes);
+                let has_block = has_block && votes != Votes::default();
+                safety.last_vote.block_hash = BlockHash([u8::from(has_block); 32]);
+                safety
+            };
+            let (intact, previous) = (
+                build_state(operator.votes),
+                build_state(operator.previous_votes),
+            );
+            let damaged = SafetyState {
+                is_vote_log_incomplete: true,
+                ..previous
+            };
+            let witnesses = [
+                (Outage::Unmounted, select_vote_state(None, Some(intact))),
+                (Outage::RebootedUnmounted, Some(build_lost_vote_state())),
+                (Outage::RebootedDamaged, Some(damaged)),
+            ];
+            for (outage, witnessed) in witnesses {
+                let selected = select_vote_state(Some(intact), witnessed);
+                assert!(outage == Outage::RebootedDamaged || selected == Some(intact));
+                let logs = [intact, previous, SafetyState::default()];
+                cases.extend(logs.map(|logged| (outage, witnessed.unwrap(), logged)));
             }
+        }
+        cases
+    }
+
+    /// The operator starts without its intact log, and after a reboot its administrator confirms it.
+    /// It then starts with that log or an older one. A log that stays incomplete ends its votes, which
+    /// adds no behavior.
+    fn list_volume_faults(&self, state: &State, index: usize, successors: &mut Successors) {
+        for (outage, witnessed, logged) in Self::list_returning_logs(&state.operators[index]) {
+            let selected = select_vote_state(Some(logged), Some(witnessed));
+            let Some(selected) = selected.filter(|safety| !safety.is_vote_log_incomplete) else {
+                continue;
+            };
+            let mut next = state.clone();
+            next.fault_count += 1;
+            let restarted = &mut next.operators[index];
+            restarted.votes = selected.into();
+            if outage != Outage::Unmounted {
+                restarted.guard.accept_secrets();
+            }
+            let is_ignored = self.has_mutation(Mutation::ConfirmUnwitnessedLog)
+                || (self.has_mutation(Mutation::ConfirmLogWithoutBlock)
+                    && witnessed.last_vote.round != Round::default());
+            if is_vote_log_unwitnessed(&selected, &witnessed) && !is_ignored {
+                restarted.guard.record_missing_witness();
+                (restarted.guard).start_witness_poll(&build_committee(selected.epoch));
+            }
+            let step = Step::ReturnVolume {
+                operator: index,
+                outage,
+                logged: logged.into(),
+            };
+            successors.push((step, next));
         }
     }
 
@@ -355,10 +387,10 @@ impl Model {
 
     /// The operator computes its fence as early as it may, because further answers only raise it.
     fn try_skip_rounds(&self, asker: &mut Operator, members: [&Operator; 2]) {
-        if !asker.guard.is_fence_due(0, std::iter::empty()) {
+        let (votes, mut safety) = (asker.votes, SafetyState::from(asker.votes));
+        if !asker.guard.is_fence_due(0, &safety, std::iter::empty()) {
             return;
         }
-        let (votes, mut safety) = (asker.votes, SafetyState::from(asker.votes));
         let mut highest = votes.lock_round;
         for member in members {
             let signed_round = member

@@ -80,10 +80,12 @@ impl StoppedOperator {
             .ok_or(RestartError::UnknownCommittee)?
             .committee
             .clone();
-        let (signed_block_file, witnessed) = reconcile_witness(&secrets, &witness, registry_id)?;
+        let (signed_block_file, _) = reconcile_witness(&secrets, &witness, registry_id)?;
         signed_block_file.check_integrity()?;
         let (log, recovered) =
             BlockLog::open(context.data.clone(), context.bulk.clone(), registry_id)?;
+        let witnessed =
+            witness.update_record(&|record| record.merge_unwitnessed_log(recovered.safety))?;
         if let Some(store) = archive {
             log.get_maintenance().set_archive_store(store);
         }

@@ -27,7 +27,8 @@ impl Running {
         let (Some(consensus), now_ms) = (&mut self.consensus, now.monotonic_ms) else {
             return;
         };
-        if (host.guard).is_fence_due(now_ms, consensus.iterate_reachable_members(now_ms)) {
+        let reachable = consensus.iterate_reachable_members(now_ms);
+        if (host.guard).is_fence_due(now_ms, &host.log.safety, reachable) {
             let fence = consensus.skip_forgotten_rounds();
             tracing::info!(%fence, "the members have confirmed the votes of this operator");
             host.guard.record_fence(fence);

@@ -1,5 +1,6 @@
 //! The end of an epoch: the final block, its handover, and the next committee's copy of both.
 
+use vidalia_consensus::Consensus;
 use vidalia_governance::{CeremonyState, compute_max_final_height};
 use vidalia_ledger::LedgerReader;
 use vidalia_types::{
@@ -17,9 +18,19 @@ impl Running {
             .then_some(&*ceremony.committee)
     }
 
+    /// Returns the ceremony of that committee, if this operator is a member that must poll its shares.
+    fn find_polled_ceremony(&self, host: &Host) -> Option<&CeremonyState> {
+        self.find_ready_successor()?;
+        self.governance.get_committee().find_index(host.local.id)?;
+        let has_poll = (self.governance.get_rules()).has_version(ProtocolVersion::V5);
+        self.governance.get_running_ceremony().filter(|_| has_poll)
+    }
+
     /// Tells consensus the executed height, and up to which height a block may be final.
     pub(super) fn report_executed_state(&mut self, host: &Host, now: Now) {
         let max_final_height = Some(compute_max_final_height(self.summary.height));
+        let max_arrival_ms = (self.find_polled_ceremony(host))
+            .map(|ceremony| host.share_poll.find_confirmed_ms(ceremony).unwrap_or(0));
         let (Some(consensus), governance) = (&mut self.consensus, &self.governance) else {
             return;
         };
@@ -32,18 +43,30 @@ impl Running {
             && (view_id.number == 0 || governance.get_rules().has_version(ProtocolVersion::V4));
         let schedule = governance.get_leader_schedule();
         consensus.set_max_final_height(max_final_height);
+        consensus.set_max_final_arrival_ms(max_arrival_ms);
         consensus.set_executed_state(now, self.summary.height, schedule, is_switch_ready);
     }
 
-    /// Proposes no final block while too few of the next committee follow the chain, because their
-    /// reports of readiness may be as old as `switch_deadline_ms`. Signs the handover once it may.
-    pub(super) fn poll_switch(&mut self, host: &Host, now: Now) {
+    /// Proposes no final block while too few of the next committee follow the chain and hold their
+    /// shares, because their reports may be as old as `switch_deadline_ms`. Signs the handover once it may.
+    pub(super) fn poll_switch(&mut self, host: &mut Host, now: Now) {
+        let now_ms = now.monotonic_ms;
+        let mut is_deferred = false;
+        if let Some(ceremony) = self.find_polled_ceremony(host) {
+            let proposal_ms = self
+                .consensus
+                .as_ref()
+                .and_then(Consensus::find_final_arrival_ms);
+            if host.share_poll.try_start_request(now_ms, proposal_ms) {
+                host.request_share_replies(now_ms, ceremony);
+            }
+            is_deferred = !host.share_poll.has_live_quorum(now_ms, ceremony);
+        }
         if self.governance.is_switch_ready() {
             self.report_executed_state(host, now);
         }
-        let is_deferred = self.find_ready_successor().is_some_and(|committee| {
-            let followers =
-                (self.catch_up.get_claims()).iterate_holders(now.monotonic_ms, Height(1));
+        is_deferred |= self.find_ready_successor().is_some_and(|committee| {
+            let followers = (self.catch_up.get_claims()).iterate_holders(now_ms, Height(1));
             !(committee.count_members(followers.chain([host.local.id]))).has_quorum()
         });
         if let Some(consensus) = &mut self.consensus {

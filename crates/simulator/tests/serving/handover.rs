@@ -17,6 +17,16 @@ fn crosses_committees(envelope: &Envelope) -> bool {
     (envelope.from.0 < MEMBER_COUNT) != (envelope.to.0 < MEMBER_COUNT)
 }
 
+/// Like `crosses_committees`, but false for the poll without which no final block gets a vote.
+fn crosses_committees_outside_the_poll(envelope: &Envelope) -> bool {
+    use vidalia_sync::ProbeMessage::{ShareReply, ShareRequest};
+    crosses_committees(envelope)
+        && !matches!(
+            envelope.message,
+            Message::Ancestry(ShareRequest(..) | ShareReply(..))
+        )
+}
+
 /// Proposes the replacement of all members, and runs until the switch waits only for the last
 /// newcomer, whose report is dropped. Returns the newcomers.
 pub(crate) fn prepare_switch(cluster: &mut Cluster) -> Result<OperatorSet, Violation> {
@@ -67,7 +77,7 @@ fn report_pending_handover_until_next_committee_has_the_final_block() -> Result<
         {
             is_partitioned |= proposal.block.is_final;
         }
-        match is_partitioned && crosses_committees(envelope) {
+        match is_partitioned && crosses_committees_outside_the_poll(envelope) {
             true => Delivery::Drop,
             false => Delivery::Deliver,
         }
@@ -220,10 +230,12 @@ fn commit_no_final_block_above_the_cancellation_of_its_switch() -> Result<(), Vi
             genesis.parameters.switch_deadline_ms = 6_000;
         })?;
         let newcomers = prepare_switch(&mut cluster)?;
-        cluster.set_filter(|envelope| match crosses_committees(envelope) {
-            true => Delivery::Drop,
-            false => Delivery::Deliver,
-        });
+        cluster.set_filter(
+            |envelope| match crosses_committees_outside_the_poll(envelope) {
+                true => Delivery::Drop,
+                false => Delivery::Deliver,
+            },
+        );
         cluster.run_for(10_000)?;
         let frontend = cluster.get_frontend(OBSERVER).unwrap();
         let get_max_height =

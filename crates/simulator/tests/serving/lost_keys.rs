@@ -1,9 +1,12 @@
 //! Operators that lose the key of a running ceremony, and the health of restored operators.
 
+use std::cell::Cell;
+
 use vidalia_consensus::Body;
 use vidalia_governance::GovernanceOperation;
-use vidalia_replica::{Message, Restriction};
+use vidalia_replica::{Message, Restriction, UNKNOWN_HEIGHT};
 use vidalia_simulator::{Delivery, Disks, Envelope};
+use vidalia_storage::FileSystem;
 use vidalia_types::{Epoch, ProtocolVersion};
 
 use crate::*;
@@ -113,31 +116,88 @@ fn keep_group_key_if_two_of_four_lose_their_keys_before_the_final_block() -> Res
     run_until_all_are_healthy_in_a_later_epoch(&mut cluster)
 }
 
-#[test]
-#[should_panic(expected = "known issue: a reboot without the data volume makes its log distrusted")]
-fn sign_again_after_two_of_four_have_rebooted_without_their_data() {
-    let (scenario, operators) = (build_idle_scenario(0, 4), list_operators(0..4));
-    let mut cluster = Cluster::open(&scenario).unwrap();
-    cluster.run_for(3_000).unwrap();
-    RESTORED.iter().for_each(|id| cluster.stop_operator(*id));
+/// Starts `RESTORED` on empty data directories for 20 s, after a reboot if `has_reboot`. Then starts
+/// them on their intact volumes.
+fn start_once_without_data(cluster: &mut Cluster, has_reboot: bool) -> Result<(), Violation> {
     let volumes = RESTORED.map(|id| cluster.get_disks(id).copy_files());
     for id in RESTORED {
         cluster.get_disks(id).wipe_data();
-        cluster.get_disks(id).lose_witness();
-        cluster.start_operator(id).unwrap();
+        if has_reboot {
+            cluster.get_disks(id).lose_witness();
+        }
+        cluster.start_operator(id)?;
     }
-    cluster.run_for(20_000).unwrap();
+    cluster.run_for(20_000)?;
     for (id, volume) in RESTORED.into_iter().zip(volumes) {
         cluster.stop_operator(id);
         let disks = cluster.get_disks(id);
         (disks.data, disks.bulk) = (volume.data, volume.bulk);
-        cluster.start_operator(id).unwrap();
+        cluster.start_operator(id)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn sign_again_after_two_of_four_have_rebooted_without_their_data() -> Result<(), Violation> {
+    for has_administrators in [true, false] {
+        let (scenario, operators) = (build_idle_scenario(0, 4), list_operators(0..4));
+        let mut cluster = Cluster::open(&scenario)?;
+        cluster.run_for(3_000)?;
+        stop_operators(&mut cluster, &RESTORED.into());
+        start_once_without_data(&mut cluster, true)?;
+        if has_administrators {
+            (RESTORED.iter()).for_each(|id| cluster.accept_secrets(*id).unwrap());
+        }
+        cluster.run_until_checkpoint(&operators, 60_000)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn sign_after_two_of_four_have_started_without_their_data_after_a_restart() -> Result<(), Violation>
+{
+    for has_reboot in [false, true] {
+        let (scenario, operators) = (build_idle_scenario(0, 4), list_operators(0..4));
+        let mut cluster = Cluster::open(&scenario)?;
+        stop_operators(&mut cluster, &operators);
+        cluster.restart_registry(&operators)?;
+        start_operators(&mut cluster, &list_operators(0..2))?;
+        start_once_without_data(&mut cluster, has_reboot)?;
+        cluster.run_until_checkpoint(&operators, 60_000)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn found_registry_after_two_of_four_have_rebooted_without_their_data() -> Result<(), Violation> {
+    let (mut scenario, operators) = (build_idle_scenario(0, 4), list_operators(0..4));
+    scenario.includes_key_generation = true;
+    let mut cluster = Cluster::open_with(&scenario, |_| ())?;
+    stop_operators(&mut cluster, &RESTORED.into());
+    start_once_without_data(&mut cluster, true)?;
+    cluster.run_until_checkpoint(&operators, 60_000)
+}
+
+#[test]
+fn report_unknown_height_for_a_log_that_the_witness_has_never_seen() -> Result<(), Violation> {
+    let (scenario, id) = (build_idle_scenario(0, 4), RESTORED[1]);
+    let mut cluster = Cluster::open(&scenario)?;
+    let backup = cluster.get_disks(id).copy_files();
+    cluster.run_for(3_000)?;
+    stop_operators(&mut cluster, &list_operators(0..4));
+    cluster.get_disks(id).wipe_data();
+    cluster.get_disks(id).lose_witness();
+    cluster.start_operator(id)?;
+    cluster.accept_secrets(id).unwrap();
+    cluster.stop_operator(id);
+    let disks = cluster.get_disks(id);
+    (disks.data, disks.bulk) = (backup.data, backup.bulk);
+    for is_confirmed in [false, true] {
+        let report = (cluster.open_stopped_operator(id)?).build_report(cluster.get_unix_ms())?;
+        assert_eq!(report.signed_height != UNKNOWN_HEIGHT, is_confirmed);
         cluster.accept_secrets(id).unwrap();
     }
-    if let Err(error) = cluster.run_until_checkpoint(&operators, 60_000) {
-        assert!(error.detail.contains("VoteLogUnconfirmed"), "{error:?}");
-        panic!("known issue: a reboot without the data volume makes its log distrusted");
-    }
+    Ok(())
 }
 
 #[test]
@@ -249,7 +309,6 @@ fn require_new_confirmation_for_a_log_that_the_witness_has_never_seen() -> Resul
 
 /// Operators 0 to 2 leave. With operators 3 and 4 they are a quorum for the final block.
 #[test]
-#[should_panic(expected = "known issue: a change of members loses the group key")]
 fn keep_group_key_if_two_of_four_next_members_lose_their_keys_before_the_final_block() {
     let scenario = build_idle_scenario(0, 7);
     let mut cluster = Cluster::open(&scenario).unwrap();
@@ -285,7 +344,51 @@ fn keep_group_key_if_two_of_four_next_members_lose_their_keys_before_the_final_b
     };
     assert!(
         !(cluster.has_switched(survivor) && restored.iter().all(lacks_share)),
-        "known issue: a change of members loses the group key: {result:?}"
+        "the change of members has lost the group key: {result:?}"
     );
     result.unwrap();
+}
+
+/// The loss coincides with the first final proposal, so all earlier messages show a ready committee.
+fn lose_two_newcomers_at_the_final_proposal(version: ProtocolVersion) -> Result<(), Violation> {
+    let (mut scenario, has_proposal) = (build_idle_scenario(0, 4), Cell::new(false));
+    scenario.setup.protocol_version = version;
+    let mut cluster = Cluster::open(&scenario)?;
+    let newcomers = OperatorSet::from_iter((0..4).map(|_| cluster.create_newcomer()));
+    cluster.set_filter(|envelope| {
+        has_proposal.update(|has| has || matches!(drop_final_proposal(envelope), Delivery::Drop));
+        Delivery::Deliver
+    });
+    cluster.propose_membership(&newcomers, &list_operators(0..4));
+    cluster.run_until(120_000, |_| has_proposal.get())?;
+    let lost = OperatorSet::from_iter(newcomers.iter().copied().take(2));
+    stop_operators(&mut cluster, &lost);
+    for id in &lost {
+        let secrets = &cluster.get_disks(*id).secrets;
+        for name in secrets.list_files_with_prefix("epoch").unwrap() {
+            secrets.remove_file(&name).unwrap();
+        }
+    }
+    let result = cluster.run_until_checkpoint(&list_operators(0..4), 5_000);
+    cluster.run_for(10_000)?;
+    assert!(
+        !cluster.has_switched(OBSERVER),
+        "known issue: a change of members under version 4 loses the group key"
+    );
+    result?;
+    start_operators(&mut cluster, &lost)?;
+    cluster.run_until(300_000, |cluster| cluster.has_switched(OBSERVER))?;
+    cluster.run_until_checkpoint(&newcomers, 10_000)
+}
+
+#[test]
+fn keep_group_key_if_two_of_four_newcomers_lose_their_keys_at_the_final_proposal()
+-> Result<(), Violation> {
+    lose_two_newcomers_at_the_final_proposal(ProtocolVersion::NEWEST)
+}
+
+#[test]
+#[should_panic(expected = "known issue: a change of members under version 4 loses the group key")]
+fn keep_group_key_of_version_4_if_two_of_four_newcomers_lose_their_keys() {
+    lose_two_newcomers_at_the_final_proposal(ProtocolVersion::V4).unwrap();
 }

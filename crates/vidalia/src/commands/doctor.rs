@@ -7,10 +7,7 @@ use std::{
     net::TcpListener,
     os::unix::fs::{MetadataExt, PermissionsExt},
     path::Path,
-    sync::{
-        Arc,
-        mpsc::{self, RecvTimeoutError},
-    },
+    sync::{Arc, mpsc::RecvTimeoutError},
     time::{Duration, Instant},
 };
 
@@ -51,6 +48,7 @@ use vidalia_types::{
 
 use super::{
     capacity::CpuCosts,
+    disk_timeout::{DISK_TIMEOUT, run_with_timeout},
     escrow::list_escrow_warnings,
     faults::{Fault, describe_wrong_group_key, list_faults},
     node::ConfigArguments,
@@ -64,7 +62,6 @@ const WARNING_SYNC_DURATION: Duration = Duration::from_millis(20);
 /// See statfs(2).
 const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 const SYNC_SAMPLE_COUNT: usize = 9;
-const DISK_TIMEOUT: Duration = Duration::from_secs(20);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -230,17 +227,6 @@ fn check_witness(config: &Config, genesis: &Genesis, has_timeout: bool) -> Resul
 fn require_disks(has_timeout: bool) -> Result<()> {
     ensure!(!has_timeout, "not checked, because a disk does not answer");
     Ok(())
-}
-
-/// Runs `check` on another thread, which a hung disk can block for ever.
-fn run_with_timeout<T: Send + 'static>(
-    timeout: Duration,
-    check: impl FnOnce() -> Result<T> + Send + 'static,
-) -> Result<T> {
-    let (sender, receiver) = mpsc::channel();
-    std::thread::spawn(move || sender.send(check()));
-    (receiver.recv_timeout(timeout))
-        .with_context(|| format!("the disk has not answered within {timeout:?}"))?
 }
 
 /// Each of `faults` replaces the result of the check with its name, or follows the others.
@@ -725,7 +711,7 @@ mod tests {
 
     #[test]
     fn fail_check_that_outlasts_its_timeout() {
-        let (_sender, receiver) = mpsc::channel::<()>();
+        let (_sender, receiver) = std::sync::mpsc::channel::<()>();
         let result = run_with_timeout(Duration::from_millis(10), move || {
             _ = receiver.recv_timeout(DISK_TIMEOUT);
             Ok((Level::Ok, String::new()))

@@ -1,8 +1,12 @@
 //! The faults of a running operator, on each of which both `status` and `doctor` fail.
 
-use vidalia_node::{admin::Diagnostics, config::Config};
+use vidalia_ceremony::{KeyFileStatus, OperatorSecrets, has_escrow_file};
+use vidalia_node::{admin::Diagnostics, config::Config, escrow_key::format_lost_key_name};
 use vidalia_replica::Status;
+use vidalia_storage::DiskFileSystem;
 use vidalia_types::{BlsPublicKey, get_fault_limit};
+
+use super::disk_timeout::{DISK_TIMEOUT, run_with_timeout};
 
 /// The subject of a fault, which names a row of `status` and a check of `doctor`, and its description.
 pub type Fault = (&'static str, String);
@@ -13,9 +17,8 @@ pub fn list_faults(diagnostics: &Diagnostics, config: Option<&Config>) -> Vec<Fa
     let restriction = status.restrictions.check_health().err();
     let repair_error = (key_files.repair_error.as_ref())
         .map(|error| format!("NOT STORED, so do not stop the operator: {error}"));
-    let escrow_key = (config.and_then(|config| config.escrow_public_key))
-        .filter(|expected| key_files.escrow_public_key != Some(*expected))
-        .map(|key| format!("it is not yet encrypted to escrow_public_key {key}; keep any earlier key, and restart the operator if this lasts over 10 s"));
+    let escrow =
+        (key_files.escrow_error.clone()).or_else(|| describe_escrow_key(config?, key_files));
     let group_key = (config.zip(diagnostics.group_public_key))
         .and_then(|(config, actual)| describe_wrong_group_key(config, actual));
     let retired_files = Some(diagnostics.damaged_retired_file_count)
@@ -35,7 +38,7 @@ pub fn list_faults(diagnostics: &Diagnostics, config: Option<&Config>) -> Vec<Fa
         ("clock", describe_clock_step(status)),
         ("peers", describe_duplicate(diagnostics)),
         ("secrets", repair_error),
-        ("escrow", key_files.escrow_error.clone().or(escrow_key)),
+        ("escrow", escrow),
         ("group key", group_key),
         ("retired", retired_files),
         ("archive", archive),
@@ -43,6 +46,36 @@ pub fn list_faults(diagnostics: &Diagnostics, config: Option<&Config>) -> Vec<Fa
     .into_iter()
     .filter_map(|(subject, description)| Some((subject, description?)))
     .collect()
+}
+
+/// Returns the alert of an escrow that the administrator cannot decrypt with the key of `config`.
+fn describe_escrow_key(config: &Config, key_files: &KeyFileStatus) -> Option<String> {
+    let (key, directory) = (config.escrow_public_key?, config.escrow_directory.clone()?);
+    let (secrets, reported) = (
+        config.secrets_directory.clone(),
+        key_files.escrow_public_key,
+    );
+    let describe_fault = move || {
+        let loss_file = secrets.join(format_lost_key_name(key));
+        if loss_file.exists() {
+            let path = loss_file.display();
+            return Ok(Some(format!(
+                "the key of escrow_public_key {key} was lost with the secrets; set a new one, or remove {path} if you hold a copy"
+            )));
+        }
+        let is_encrypted = match reported {
+            Some(actual) => actual == Some(key),
+            // Release 0.3.0 reports no key. Opening a missing directory would create it.
+            None if directory.is_dir() && secrets.is_dir() => {
+                let identity = OperatorSecrets::load(&DiskFileSystem::open(&secrets)?)?.identity;
+                has_escrow_file(&DiskFileSystem::open(&directory)?, &identity, key)?
+            }
+            None => false,
+        };
+        Ok((!is_encrypted).then(|| format!("it is not yet encrypted to escrow_public_key {key}; keep any earlier key, and restart the operator if this lasts over 10 s")))
+    };
+    run_with_timeout(DISK_TIMEOUT, describe_fault)
+        .unwrap_or_else(|error| Some(format!("{error:#}")))
 }
 
 /// Returns the alert of a `config` that pins another group key than `actual`.

@@ -8,6 +8,7 @@ mod completions;
 mod deals;
 mod demo;
 mod devnet;
+mod disk_timeout;
 mod doctor;
 mod documents;
 mod escrow;

@@ -171,6 +171,26 @@ fn refuse_report_until_the_old_terms_have_arrived() -> Result<(), Violation> {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a lost chunk of old terms blocks every wiped operator")]
+fn resume_although_the_only_copy_of_old_terms_has_a_damaged_chunk() {
+    let (scenario, all) = (build_idle_scenario(0, 4), list_operators(0..4));
+    let mut cluster = open_cluster_with_old_terms(&scenario).unwrap();
+    wipe_all_but_observer(&mut cluster).unwrap();
+    let disks = cluster.get_disks(OBSERVER);
+    let bulk = disks.bulk.as_ref().unwrap_or(&disks.data);
+    let name = (bulk.list_files_with_prefix("terms-000000").unwrap()).remove(0);
+    assert!(bulk.flip_bit(&name, 400));
+    start_operators(&mut cluster, &all).unwrap();
+    cluster.run_for(60_000).unwrap();
+    assert!(
+        !has_restriction(&cluster, OperatorId(1), Restriction::TermsIncomplete),
+        "known issue: a lost chunk of old terms blocks every wiped operator"
+    );
+    stop_operators(&mut cluster, &all);
+    check_restart_without_loss(&mut cluster).unwrap();
+}
+
+#[test]
 fn resume_although_most_operators_lose_terms_after_applying() -> Result<(), Violation> {
     let scenario = build_idle_scenario(0, 4);
     let (mut cluster, all) = (Cluster::open(&scenario)?, list_operators(0..4));

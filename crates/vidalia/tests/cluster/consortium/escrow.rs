@@ -1,6 +1,10 @@
 //! The escrow that `init` sets up, and the recovery from it.
 
-use std::fs;
+use std::{
+    fs,
+    io::{BufRead, BufReader, Write},
+    net::{SocketAddr, TcpListener},
+};
 
 use serde_json::Value;
 use vidalia_node::{config::Config, escrow_key::build_secured_key_path};
@@ -13,6 +17,15 @@ fn move_key_offline(consortium: &Consortium, id: u16) {
     let config = Config::load_file(&consortium.get_path(&format!("{id}/config.toml"))).unwrap();
     let path = build_secured_key_path(&config, config.escrow_public_key.unwrap());
     fs::rename(path, consortium.get_path(&format!("{id}.key"))).unwrap();
+}
+
+/// Creates the file `new.key`, and makes it the `escrow_public_key` of operator 0.
+fn set_new_key(consortium: &Consortium) {
+    let new_key =
+        consortium.run_command("escrow keygen --output new.key")["escrow_public_key"].take();
+    consortium.edit_config(0, |config| {
+        config.escrow_public_key = serde_json::from_value(new_key).unwrap()
+    });
 }
 
 /// Waits until `status` of operator 0 exits with 0, or else names `expected_fault` of its escrow.
@@ -42,11 +55,7 @@ async fn keep_no_key_outside_the_secrets_and_encrypt_only_to_the_newest_key() {
     );
     move_key_offline(&consortium, 0);
     let old_config = fs::read(consortium.get_path("0/config.toml")).unwrap();
-    let new_key =
-        consortium.run_command("escrow keygen --output new.key")["escrow_public_key"].take();
-    consortium.edit_config(0, |config| {
-        config.escrow_public_key = serde_json::from_value(new_key).unwrap()
-    });
+    set_new_key(&consortium);
     wait_for_escrow(&consortium, None).await;
     let check_arguments = "escrow check --directory 0/escrow --escrow-key new.key";
     consortium.run_command(check_arguments);
@@ -56,6 +65,55 @@ async fn keep_no_key_outside_the_secrets_and_encrypt_only_to_the_newest_key() {
     consortium.start_node(0);
     wait_for_escrow(&consortium, Some("was replaced by")).await;
     consortium.run_command(check_arguments);
+}
+
+#[tokio::test]
+async fn fail_status_once_the_key_is_lost_with_the_secrets() {
+    let mut consortium = Consortium::found_registry().await;
+    wait_for_escrow(&consortium, None).await;
+    consortium.kill_node(0);
+    for name in list_file_names(&consortium.get_path("0/secrets"), "") {
+        if name != "identity.secret" {
+            fs::remove_file(consortium.get_path(&format!("0/secrets/{name}"))).unwrap();
+        }
+    }
+    consortium.start_node(0);
+    consortium.wait_until_signing(&[0], 1).await;
+    (consortium.workspace).check_command("status --config 0/config.toml", 1);
+    wait_for_escrow(&consortium, Some("lost with the secrets")).await;
+    set_new_key(&consortium);
+    wait_for_escrow(&consortium, None).await;
+}
+
+/// Answers each HTTP request with `body`, and returns the address.
+fn serve_json(body: String) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let header = format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n", body.len());
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            (BufReader::new(&stream).lines()).find(|line| line.as_ref().unwrap().is_empty());
+            write!(stream, "{header}{body}").unwrap();
+        }
+    });
+    address
+}
+
+#[tokio::test]
+async fn read_key_from_the_escrow_of_a_node_of_release_0_3_0() {
+    let mut consortium = Consortium::found_registry().await;
+    wait_for_escrow(&consortium, None).await;
+    let mut diagnostics = consortium.run_command("status --config 0/config.toml");
+    consortium.kill_node(0);
+    let key_files = diagnostics["status"]["ceremony"]["key_files"].as_object_mut();
+    key_files.unwrap().remove("escrow_public_key").unwrap();
+    let address = serve_json(diagnostics.to_string());
+    consortium.edit_config(0, |config| config.admin.listen_address = address);
+    let arguments = "status --config 0/config.toml";
+    consortium.workspace.check_command(arguments, 0);
+    set_new_key(&consortium);
+    let report = consortium.workspace.check_command(arguments, 1);
+    assert!(report.to_string().contains("not yet encrypted"), "{report}");
 }
 
 #[tokio::test]

@@ -327,6 +327,10 @@ fn encode_probe_messages() -> Samples {
         leaf: ByteString(vec![37]),
         path: Vec::new(),
     };
+    let ceremony = CeremonyId {
+        epoch: EPOCH,
+        attempt: 38,
+    };
     let messages = [
         ProbeMessage::Request(nonce),
         ProbeMessage::Reply {
@@ -336,6 +340,8 @@ fn encode_probe_messages() -> Samples {
         },
         ProbeMessage::CommitteeRequest,
         ProbeMessage::Committee(proof.into()),
+        ProbeMessage::ShareRequest(nonce, ceremony),
+        ProbeMessage::ShareReply(nonce, ceremony),
     ];
     encode_values("ancestry", &messages)
 }
