@@ -25,5 +25,17 @@ That is the loss of over a third of a committee's shares, against which only the
 **Tests.** `keep_group_key_if_two_of_four_next_members_lose_their_keys_before_the_final_block` and `keep_group_key_if_two_of_four_newcomers_lose_their_keys_at_the_final_proposal` failed before the fix.
 Two tests in crates/simulator/tests/serving/handover.rs need a switch while the newcomers are cut off. Their partitions now pass these two messages; times and assertions are unchanged.
 
-**Cost.** By calculation, the final block of a change of members takes one more round trip and up to 100 ms, and 100 members each exchange 800 small messages a second while that switch is ready.
-Recipients that fail within 1.5 s before the proposal get its leader replaced.
+**Cost.** The votes for such a final block wait for one more round trip and up to 100 ms. That counts toward the leader's timeout, so distant recipients, or ones that fail within 1.5 s before the proposal, get leaders replaced.
+By calculation, 100 members each exchange 800 small messages a second while the switch is ready. Below is the time from the first final proposal to the switch, in one simulated run each that replaces two of four members.
+
+| Added round trip | Version 4 | Version 5 | Final proposals |
+|---|---|---|---|
+| 80 ms between all | 0.38 s | 0.60 s | 1 |
+| 300 ms between all | 1.0 s | 1.4 s | 1 |
+| 550 ms between all | 1.8 s | 3.4 s | 2 |
+| 1 s between all | 3.2 s | 5.8 s | 2 |
+| 550 ms to the newcomers | 0.24 s | 0.94 s | 2 |
+| 1.2 s to the newcomers | 0.17 s | 6.5 s | 10 |
+| 2.4 s to the newcomers | 0.22 s | 13 s | 12 |
+
+The last rows overstate the difference, because the next committee needs those newcomers for every round. `switch_to_newcomers_with_round_trips_of_1200_ms` shows that the switch still happens.

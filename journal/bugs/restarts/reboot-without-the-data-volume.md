@@ -20,4 +20,4 @@ A confirmation between the start without the volume and the next start or comman
 **Tests.** These failed before the fix: `sign_again_after_two_of_four_have_rebooted_without_their_data`, `sign_after_two_of_four_have_started_without_their_data_after_a_restart`,
 `found_registry_after_two_of_four_have_rebooted_without_their_data`, `trust_initial_log_after_a_reboot_and_a_start_without_it` and `report_unknown_height_for_a_log_that_the_witness_has_never_seen`.
 The search `check_starts_without_the_data_volume` now has initial logs, damaged logs and votes without a block, and refutes keeping the confirmation (`ConfirmLogWithoutBlock`).
-It omits the states with an incomplete log, so only the first test covers the later fence.
+It omits the states with an incomplete log, so the later fence rests on the first test, and on real processes on `resume_unattended_once_the_data_volumes_of_two_rebooted_operators_return`.

@@ -116,11 +116,19 @@ fn keep_group_key_if_two_of_four_lose_their_keys_before_the_final_block() -> Res
     run_until_all_are_healthy_in_a_later_epoch(&mut cluster)
 }
 
-/// Starts `RESTORED` on empty data directories for 20 s, after a reboot if `has_reboot`. Then starts
+/// Starts `operators` on empty data directories for 20 s, after a reboot if `has_reboot`. Then starts
 /// them on their intact volumes.
-fn start_once_without_data(cluster: &mut Cluster, has_reboot: bool) -> Result<(), Violation> {
-    let volumes = RESTORED.map(|id| cluster.get_disks(id).copy_files());
-    for id in RESTORED {
+fn start_once_without_data(
+    cluster: &mut Cluster,
+    operators: &[OperatorId],
+    has_reboot: bool,
+) -> Result<(), Violation> {
+    let volumes = Vec::from_iter(
+        operators
+            .iter()
+            .map(|id| cluster.get_disks(*id).copy_files()),
+    );
+    for &id in operators {
         cluster.get_disks(id).wipe_data();
         if has_reboot {
             cluster.get_disks(id).lose_witness();
@@ -128,7 +136,7 @@ fn start_once_without_data(cluster: &mut Cluster, has_reboot: bool) -> Result<()
         cluster.start_operator(id)?;
     }
     cluster.run_for(20_000)?;
-    for (id, volume) in RESTORED.into_iter().zip(volumes) {
+    for (&id, volume) in operators.iter().zip(volumes) {
         cluster.stop_operator(id);
         let disks = cluster.get_disks(id);
         (disks.data, disks.bulk) = (volume.data, volume.bulk);
@@ -138,13 +146,24 @@ fn start_once_without_data(cluster: &mut Cluster, has_reboot: bool) -> Result<()
 }
 
 #[test]
+fn sign_again_after_all_have_rebooted_without_their_data() -> Result<(), Violation> {
+    let (scenario, operators) = (build_idle_scenario(0, 4), list_operators(0..4));
+    let mut cluster = Cluster::open(&scenario)?;
+    cluster.run_for(3_000)?;
+    stop_operators(&mut cluster, &operators);
+    start_once_without_data(&mut cluster, &Vec::from_iter(operators.clone()), true)?;
+    (RESTORED.iter()).for_each(|id| cluster.accept_secrets(*id).unwrap());
+    cluster.run_until_checkpoint(&operators, 60_000)
+}
+
+#[test]
 fn sign_again_after_two_of_four_have_rebooted_without_their_data() -> Result<(), Violation> {
     for has_administrators in [true, false] {
         let (scenario, operators) = (build_idle_scenario(0, 4), list_operators(0..4));
         let mut cluster = Cluster::open(&scenario)?;
         cluster.run_for(3_000)?;
         stop_operators(&mut cluster, &RESTORED.into());
-        start_once_without_data(&mut cluster, true)?;
+        start_once_without_data(&mut cluster, &RESTORED, true)?;
         if has_administrators {
             (RESTORED.iter()).for_each(|id| cluster.accept_secrets(*id).unwrap());
         }
@@ -162,7 +181,7 @@ fn sign_after_two_of_four_have_started_without_their_data_after_a_restart() -> R
         stop_operators(&mut cluster, &operators);
         cluster.restart_registry(&operators)?;
         start_operators(&mut cluster, &list_operators(0..2))?;
-        start_once_without_data(&mut cluster, has_reboot)?;
+        start_once_without_data(&mut cluster, &RESTORED, has_reboot)?;
         cluster.run_until_checkpoint(&operators, 60_000)?;
     }
     Ok(())
@@ -174,7 +193,7 @@ fn found_registry_after_two_of_four_have_rebooted_without_their_data() -> Result
     scenario.includes_key_generation = true;
     let mut cluster = Cluster::open_with(&scenario, |_| ())?;
     stop_operators(&mut cluster, &RESTORED.into());
-    start_once_without_data(&mut cluster, true)?;
+    start_once_without_data(&mut cluster, &RESTORED, true)?;
     cluster.run_until_checkpoint(&operators, 60_000)
 }
 
@@ -391,4 +410,18 @@ fn keep_group_key_if_two_of_four_newcomers_lose_their_keys_at_the_final_proposal
 #[should_panic(expected = "known issue: a change of members under version 4 loses the group key")]
 fn keep_group_key_of_version_4_if_two_of_four_newcomers_lose_their_keys() {
     lose_two_newcomers_at_the_final_proposal(ProtocolVersion::V4).unwrap();
+}
+
+/// The replies about their shares take several leader timeouts.
+#[test]
+fn switch_to_newcomers_with_round_trips_of_1200_ms() -> Result<(), Violation> {
+    let scenario = build_idle_scenario(0, 4);
+    let mut cluster = Cluster::open(&scenario)?;
+    let newcomers = OperatorSet::from_iter((0..2).map(|_| cluster.create_newcomer()));
+    cluster.set_filter(|envelope| match envelope.from.max(envelope.to).0 < 4 {
+        true => Delivery::Deliver,
+        false => Delivery::Delay { delay_ms: 600 },
+    });
+    cluster.propose_membership(&newcomers, &list_operators(2..4));
+    cluster.run_until(200_000, |cluster| cluster.has_switched(OBSERVER))
 }

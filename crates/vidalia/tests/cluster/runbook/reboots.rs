@@ -60,6 +60,36 @@ async fn resume_after_a_reboot_of_all_once_over_a_third_are_confirmed() {
 }
 
 #[tokio::test]
+async fn resume_unattended_once_the_data_volumes_of_two_rebooted_operators_return() {
+    let (mut cluster, rebooted) = (TestCluster::start().await, &OPERATORS[2..]);
+    (cluster.workspace).check_write(1, "transfer --receipt 1 --to 2", 0);
+    cluster.processes.kill_operators(rebooted).unwrap();
+    let directories = Vec::from_iter(rebooted.iter().map(|id| {
+        ["data", "volume"].map(|name| {
+            cluster
+                .workspace
+                .get_path(format!("net/operator-{id}/{name}"))
+        })
+    }));
+    for (id, [mount_point, volume]) in rebooted.iter().zip(&directories) {
+        fs::rename(mount_point, volume).unwrap();
+        let witness = cluster.processes.get_layout().find_witness_file(*id);
+        fs::remove_file(witness.unwrap()).unwrap();
+    }
+    start_operators(&mut cluster, rebooted);
+    // Longer than any wait of an unconfirmed operator.
+    tokio::time::sleep(Duration::from_secs(12)).await;
+    cluster.processes.kill_operators(rebooted).unwrap();
+    for [mount_point, volume] in directories {
+        fs::remove_dir_all(&mount_point).unwrap();
+        fs::rename(volume, mount_point).unwrap();
+    }
+    start_operators(&mut cluster, rebooted);
+    cluster.wait_until_signing().await;
+    (cluster.workspace).check_write(2, "transfer --receipt 1 --to 1", 0);
+}
+
+#[tokio::test]
 async fn halt_after_a_restore_without_a_reboot_but_not_after_a_copy_of_the_newest_files() {
     let mut cluster = TestCluster::start().await;
     let copy_directories = |cluster: &TestCluster, source: &str, destination: &str| {
