@@ -1,6 +1,6 @@
 # Cost of the fixes after 0.3.0
 
-**A transfer through the gateway takes 32% more of the gateway's CPU time, and 41% more of the operators'.** An account proof in a small
+**A transfer through the gateway took 32% more of the gateway's CPU time, and 41% more of the operators'; with [shared version reads](#shared-version-reads), 5 to 11% more.** An account proof in a small
 tree takes 0.5 µs longer. The main job and the command line show no cost.
 
 ## Method
@@ -62,6 +62,21 @@ A second series, on another such machine with a quiet host, sent 20,000 transfer
 
 Each transfer costs the gateway 0.14 ms more, and the operators together 0.20 ms. The likely cause, which was not profiled, is `fetch_start_versions`:
 each preparation without a `version` makes its own call of `/v1/receipts/ages`, and concurrent ones share none. The gateway's maximum rate was not measured.
+
+## Shared version reads
+
+Concurrent preparations now share one call of `/v1/receipts/ages` in 3 ms, as of the earliest start among them, and it runs beside the proof instead of after it.
+A version that this call does not confirm still goes to the members. `ef1f0b38` and `a8355cd1` ran alternately on a third such machine, with 20,000 transfers at 2,000/s and no failure:
+
+| Measurement | `ef1f0b38` | `a8355cd1` |
+|---|---|---|
+| Gateway's CPU (s) | 11.16; 10.51; 11.20; 7.61; 7.76 | 11.85; 11.67; 8.16; 8.12; 8.50 |
+| Four operators' CPU (s) | 12.55; 11.74; 12.42; 8.84; 9.29 | 13.13; 12.80; 9.25; 9.53; 9.78 |
+| Mean (ms) | 143.8; 141.7; 144.2; 137.3; 137.6 | 145.9; 141.4; 139.1; 137.7; 138.0 |
+| p99 (ms) | 289; 229; 251; 289; 220 | 302; 211; 307; 323; 284 |
+
+The machine became a quarter faster within the third pair, so the medians would show a false gain. In the other four pairs, the gateway takes 6 to 11% more, and the operators 5 to 9%.
+That is about what the remaining call in six should cost. The commit between them was not run again on this machine.
 
 ## Ledger
 
