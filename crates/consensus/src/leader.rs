@@ -16,7 +16,8 @@ use crate::{
     chain::Chain,
     checkpoint_pacer::{CheckpointPacer, Role},
     context::Context,
-    lanes::{Capacity, Lanes},
+    lanes::Lanes,
+    omission::UrgentTimes,
     ordering::{Selector, may_order_batches},
     peers::Peers,
     safety::{MAX_OPENING_INDEX, build_vote_data},
@@ -32,6 +33,7 @@ pub(crate) struct ProposalInputs<'a> {
     pub max_final_height: Height,
     /// True while a period is late, so that no vote should wait for a batch.
     pub is_closing_urgent: bool,
+    pub urgent_times: UrgentTimes,
 }
 
 /// A proposal that waits for its certificate.
@@ -285,7 +287,7 @@ impl Leader {
     ) -> Option<(Block, bool)> {
         let tip = inputs.chain.compute_tip(&inputs.chain.highest).ok()?;
         let timestamp_ms = now.unix_ms.max(tip.position.timestamp_ms + 1);
-        let is_saturated = Capacity::is_quorum_saturated(context, now.monotonic_ms, inputs.peers);
+        let is_saturated = inputs.peers.is_quorum_saturated(context, now.monotonic_ms);
         // Even reported batches delay the closing of a period in a new view, or without spare CPU time.
         let has_spare_time = !is_saturated && inputs.chain.committed.round.view == round.view;
         if is_saturated {
@@ -309,7 +311,7 @@ impl Leader {
             self.selector.select_batches(
                 context,
                 now.monotonic_ms,
-                (inputs.lanes, inputs.peers),
+                (inputs.lanes, inputs.peers, inputs.urgent_times),
                 &tip.position,
                 (allowance, inputs.is_closing_urgent),
             )

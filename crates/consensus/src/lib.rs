@@ -40,6 +40,7 @@ pub mod safety;
 mod timing;
 mod unreported_limit;
 mod voter;
+mod work_delay;
 
 pub use certificate::verify_certificate;
 pub use chain::{CommittedBlock, VotedBlock};

@@ -17,6 +17,8 @@ pub(crate) const SATURATING_LOAD_PERCENT: usize = 33;
 /// Commits by which an honest leader can pass over a batch: its reports, the time for its repair,
 /// and the two rounds of a commit.
 const MAX_PASSING_COMMITS: usize = 7;
+/// Commits before a deadline at which a leader orders the batch: two for its votes, and one to spare.
+const LEAD_COMMITS: usize = 3;
 /// Leader timeouts for which commits are remembered, which exceeds every deadline.
 const RETAINED_TIMEOUTS: u64 = 8;
 
@@ -25,6 +27,19 @@ const RETAINED_TIMEOUTS: u64 = 8;
 pub(crate) struct LaneTimes {
     pub due_ms: u64,
     pub stalled_ms: u64,
+}
+
+/// A leader must order a batch that was due before `due_ms`, and the next one of a lane that has been
+/// stalled since before `stalled_ms`.
+#[derive(Clone, Copy)]
+pub(crate) struct UrgentTimes {
+    pub due_ms: u64,
+    pub stalled_ms: u64,
+}
+
+/// Returns the time for which a leader may pass over one lane.
+fn compute_single_lane_ms(timeout_ms: u64) -> u64 {
+    timeout_ms * 5 / 2
 }
 
 /// Detects a leader that gives a lane less than its equal share of the ordering rate.
@@ -73,6 +88,26 @@ impl OmissionMonitor {
         (self.commits.len() > index + MAX_PASSING_COMMITS).then(|| self.commits[index].1)
     }
 
+    /// Returns the times that the leader must pass over no longer: those of a batch for its due time, and
+    /// of most lanes for their last commit. Its rounds take `round_ms`.
+    pub fn find_urgent_times(&self, now_ms: u64, timeout_ms: u64, round_ms: u64) -> UrgentTimes {
+        let find_passed_ms = |deadline_ms: u64| {
+            let age_ms =
+                deadline_ms.saturating_sub(LEAD_COMMITS as u64 * round_ms + timeout_ms / 3);
+            let mut commits = self
+                .commits
+                .iter()
+                .rev()
+                .skip(MAX_PASSING_COMMITS - LEAD_COMMITS);
+            (commits.find(|(_, commit_ms)| now_ms >= commit_ms + age_ms))
+                .map_or(0, |(passed, _)| passed.due_ms.max(passed.stalled_ms))
+        };
+        UrgentTimes {
+            due_ms: find_passed_ms(compute_single_lane_ms(timeout_ms)),
+            stalled_ms: find_passed_ms(timeout_ms),
+        }
+    }
+
     /// Returns the time from which a batch is overdue under the leader timeout `timeout_ms`. One lane
     /// gets the time that the leader needs to fetch a batch that its owner withholds. Faulty owners
     /// are too few to stop most lanes entirely.
@@ -98,7 +133,8 @@ impl OmissionMonitor {
                 lane.find_commit(lane.committed_sequence),
             ))
         });
-        let single_ms = omissions.clone().map(|(start_ms, _)| start_ms).min()? + timeout_ms * 5 / 2;
+        let single_ms = omissions.clone().map(|(start_ms, _)| start_ms).min()?
+            + compute_single_lane_ms(timeout_ms);
         let mut start_times_ms = Vec::from_iter(omissions.filter_map(|(start_ms, commit)| {
             let commit_ms = commit.map_or(0, |commit| commit.time_ms);
             let times = LaneTimes {

@@ -8,6 +8,7 @@ use vidalia_types::{
 use crate::{
     context::Context,
     lanes::{Lane, Lanes, Slot},
+    omission::UrgentTimes,
     peers::Peers,
     unreported_limit::UnreportedLimit,
 };
@@ -129,27 +130,39 @@ impl Selector {
     }
 
     /// Iterates over the batches of `lane` that voters can be expected to hold: what the last quorum reports
-    /// or, since some of those may lie, what has been ready for a while. Each has its due time, and whether
-    /// that quorum reports it.
+    /// or, since some of those may lie, what has been ready for a while. If no quorum of *voters* holds a
+    /// ready batch, a needed one is behind and would delay the round, so the batch waits until it is `urgent`.
+    /// Each has its due time, and whether the last quorum reports it.
     fn iterate_orderable<'a>(
         &self,
         context: &Context,
         now_ms: u64,
-        (lanes, peers): (&'a Lanes, &Peers),
+        (lanes, peers, urgent): (&'a Lanes, &Peers, UrgentTimes),
         (lane, ordered_sequence): (usize, u64),
     ) -> impl Iterator<Item = (u64, bool, &'a Slot)> {
         let state = &lanes.lanes[lane];
         let reports = lanes.iterate_reports(context, peers, lane).enumerate();
         let by_last_quorum = reports.filter(|(member, _)| self.last_quorum >> member & 1 == 1);
         let reported_sequence = by_last_quorum.map(|(_, sequence)| sequence).min();
+        let voter_sequence = lanes.find_quorum_sequence(context, peers, lane, |member| {
+            peers.is_voter(&context.timing, member)
+        });
         iterate_due_times(context, state)
             .skip_while(move |(sequence, _, _)| *sequence <= ordered_sequence)
-            .take_while(move |(sequence, _, slot)| {
+            .take_while(move |(sequence, due_ms, slot)| {
+                let is_due = |ready_ms: u64| match *sequence <= voter_sequence {
+                    true => now_ms >= ready_ms + self.grace_ms,
+                    false => {
+                        ready_ms.max(*due_ms) < urgent.due_ms
+                            || (*sequence == state.committed_sequence + 1
+                                && state.find_stall_start_ms(ready_ms) < Some(urgent.stalled_ms))
+                    }
+                };
                 // Voters receive a large batch at very different times.
                 let is_small = slot.weight <= context.limits.own_batch_bytes * 5 / 2;
                 let is_aged = now_ms >= slot.held_ms + self.get_hold_ms(now_ms);
                 Some(*sequence) <= reported_sequence
-                    || slot.ready_ms.is_some_and(|ms| now_ms >= ms + self.grace_ms)
+                    || slot.ready_ms.is_some_and(is_due)
                     || (is_small && is_aged && self.is_optimistic(context, now_ms, lane))
                     || state.is_forked(now_ms)
             })
@@ -172,7 +185,7 @@ impl Selector {
         &mut self,
         context: &Context,
         now_ms: u64,
-        (lanes, peers): (&Lanes, &Peers),
+        (lanes, peers, urgent): (&Lanes, &Peers, UrgentTimes),
         parent: &ChainPosition,
         (allowance, is_urgent): (usize, bool),
     ) -> Vec<BatchReference> {
@@ -180,7 +193,7 @@ impl Selector {
         for lane in 0..context.get_member_count() {
             let ordered_sequence = parent.lane_sequences.get(&context.get_operator(lane));
             let position = (lane, ordered_sequence.copied().unwrap_or(0));
-            let batches = self.iterate_orderable(context, now_ms, (lanes, peers), position);
+            let batches = self.iterate_orderable(context, now_ms, (lanes, peers, urgent), position);
             candidates.extend(
                 batches.map(|(due_ms, is_reported, slot)| (due_ms, lane, is_reported, slot)),
             );

@@ -1,6 +1,6 @@
-//! What peers last reported.
+//! What peers last reported, and which of them vote.
 
-use crate::Progress;
+use crate::{Progress, context::Context, timing::Timing};
 
 /// The latest contact with each member.
 pub(crate) struct Peers {
@@ -8,6 +8,9 @@ pub(crate) struct Peers {
     /// When each member last showed that it receives this operator's messages.
     last_echo_ms: Vec<u64>,
     progress: Vec<Option<Progress>>,
+    /// When each member was last in a new certificate, or sent this operator a vote after one.
+    last_vote_ms: Vec<u64>,
+    last_certificate_ms: u64,
 }
 
 impl Peers {
@@ -16,6 +19,8 @@ impl Peers {
             last_heard_ms: vec![now_ms; member_count],
             last_echo_ms: vec![now_ms; member_count],
             progress: vec![None; member_count],
+            last_vote_ms: vec![now_ms; member_count],
+            last_certificate_ms: now_ms,
         }
     }
 
@@ -34,6 +39,42 @@ impl Peers {
         {
             self.progress[member] = Some(progress);
         }
+    }
+
+    pub fn record_vote(&mut self, now_ms: u64, member: usize) {
+        self.last_vote_ms[member] = now_ms;
+    }
+
+    pub fn record_certificate(&mut self, now_ms: u64, signers: u128) {
+        self.last_certificate_ms = now_ms;
+        for member in (0..self.last_vote_ms.len()).filter(|member| signers >> member & 1 == 1) {
+            self.record_vote(now_ms, member);
+        }
+    }
+
+    /// Returns whether `member` has recently voted. Only the leader sees the votes that no certificate needs.
+    pub fn is_voter(&self, timing: &Timing, member: usize) -> bool {
+        self.last_certificate_ms <= self.last_vote_ms[member] + timing.max_vote_age_ms
+    }
+
+    /// Iterates over the members that have recently voted and reported, and their latest reports.
+    pub fn iterate_voters(
+        &self,
+        timing: &Timing,
+        now_ms: u64,
+    ) -> impl Iterator<Item = (usize, &Progress)> {
+        (self.iterate_live(now_ms, timing.max_report_age_ms))
+            .filter(|(member, progress)| progress.is_voting && self.is_voter(timing, *member))
+    }
+
+    /// Returns whether some peer is saturated, and the voters with spare capacity are no quorum.
+    pub fn is_quorum_saturated(&self, context: &Context, now_ms: u64) -> bool {
+        let voters = (self.iterate_voters(&context.timing, now_ms))
+            .filter(|(member, _)| Some(*member) != context.own_member);
+        let mut counts = [0, 0];
+        voters.for_each(|(_, progress)| counts[usize::from(progress.is_saturated)] += 1);
+        let [spare_count, saturated_count] = counts;
+        saturated_count > 0 && spare_count + 1 < context.committee.get_quorum()
     }
 
     pub fn get_silence_ms(&self, now_ms: u64, member: usize) -> u64 {

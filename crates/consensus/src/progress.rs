@@ -12,8 +12,8 @@ pub struct Progress {
     pub view: View,
     pub committed_height: Height,
     pub is_voting: bool,
-    /// How long the sender's committed blocks wait for their execution.
-    pub execution_delay_ms: u16,
+    /// How long work has recently waited for the sender's verification or execution.
+    pub work_delay_ms: u16,
     /// Whether batches wait for the sender's verification, disk or execution.
     pub is_saturated: bool,
     /// For each lane in committee order, the sequence up to which the sender holds every batch.

@@ -33,7 +33,7 @@ impl UnreportedLimit {
     /// Ends a round whose last vote has waited `wait_ms` for batches.
     pub fn record_round(&mut self, context: &Context, wait_ms: u64) {
         let (timing, used_bytes) = (&context.timing, std::mem::take(&mut self.used_bytes));
-        let target_ms = timing.timeout_ms * 2 / 3;
+        let target_ms = timing.timeout_ms / 3;
         let min_bytes = (context.limits)
             .compute_ordered_bytes(timing.round_ms / 5)
             .max(INCREASE_DIVISOR);

@@ -70,7 +70,7 @@ mod tests {
             view: Default::default(),
             committed_height: Height(1),
             is_voting: true,
-            execution_delay_ms: 0,
+            work_delay_ms: 0,
             is_saturated: false,
             held_sequences: Default::default(),
             sent_ms: 0,

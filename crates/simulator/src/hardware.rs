@@ -67,6 +67,11 @@ impl Hardware {
         max_queueing_ms: 250,
         ..Self::REFERENCE
     };
+    /// `REFERENCE` with the thread priorities of a node.
+    pub const PRIORITIZED: Self = Self {
+        worker_weight_percent: Self::STANDARD.worker_weight_percent,
+        ..Self::REFERENCE
+    };
     /// Just enough CPU time for 30,000 requests a second.
     pub const SATURATED: Self = Self {
         cpu_millicores: 800,

@@ -110,6 +110,12 @@ impl LoadReport {
         )
     }
 
+    /// Returns a percentile of the time from a request's batch to its acknowledgment.
+    pub fn compute_batched_ms(&self, percent: usize) -> u64 {
+        let stages_ms = self.requests.iter().filter_map(|request| request.stages_ms);
+        compute_percentile(stages_ms.map(|ms| ms[1..].iter().sum()), percent)
+    }
+
     pub fn count_unknown_outcomes(&self) -> usize {
         self.requests
             .iter()
@@ -251,7 +257,7 @@ impl fmt::Display for LoadReport {
         let convert_to_percent = |count: u64| 100 * count / self.requests.len().max(1) as u64;
         write!(
             formatter,
-            "block proof p50 {}, p99 {}, maximum {} ms; proof p99 {} ms; acknowledgment p50 {}, p99 {}, maximum {} ms; {}/s; commit gap {} ms; lag {} ms; {} view changes, {} honest; {} unknown; calls {}%, refused {}%; {} millicores, {} Mbit/s",
+            "block proof p50 {}, p99 {}, maximum {} ms; proof p99 {} ms; acknowledgment p50 {}, p99 {}, maximum {} ms; from the batch p99 {} ms; {}/s; commit gap {} ms; lag {} ms; {} view changes, {} honest; {} unknown; calls {}%, refused {}%; {} millicores, {} Mbit/s",
             self.compute_block_proof_ms(.., 50),
             self.compute_block_proof_ms(.., 99),
             self.compute_block_proof_ms(.., 100),
@@ -259,6 +265,7 @@ impl fmt::Display for LoadReport {
             self.compute_acknowledgment_ms(.., 50),
             self.compute_acknowledgment_ms(.., 99),
             self.compute_acknowledgment_ms(.., 100),
+            self.compute_batched_ms(99),
             self.compute_committed_rate(0, self.load_ms),
             self.compute_max_commit_gap_ms(),
             self.compute_max_lag_ms(..),

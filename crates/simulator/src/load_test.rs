@@ -8,7 +8,7 @@ use crate::{
 };
 
 /// What happens at the onset. Each applies to the same `f` operators, except for `Partition`,
-/// `SlowExecution` and `SlowDisk`. Beside a Byzantine fault, `Slow` takes half of them.
+/// `SlowExecution`, `SlowProcessors` and `SlowDisk`. Beside a Byzantine fault, `Slow` takes half of them.
 #[derive(Clone, Debug, PartialEq)]
 pub enum LoadFault {
     /// Suspends the processes for good, with their connections open.
@@ -20,6 +20,11 @@ pub enum LoadFault {
     /// Makes one honest operator need this much CPU time for the execution of a request.
     SlowExecution {
         execution_ns: u64,
+    },
+    /// Leaves this much CPU time to the two honest operators that lead last. A faulty leader that counts
+    /// its own vote then needs one of them too.
+    SlowProcessors {
+        cpu_millicores: u64,
     },
     /// Delays each sync of one honest operator.
     SlowDisk {
@@ -93,6 +98,15 @@ const SLOW_SIGNER: [LoadFault; 2] = [
     },
 ];
 
+/// The two honest members verify and execute about 18,000 requests a second.
+const SLOW_VOTERS: [LoadFault; 3] = [
+    LoadFault::Byzantine(FaultKind::WithheldVotes(WithholdingMode::AllPeers)),
+    LoadFault::Byzantine(FaultKind::WithheldShares(WithholdingMode::AllPeers)),
+    LoadFault::SlowProcessors {
+        cpu_millicores: 350,
+    },
+];
+
 fn find_conditions(name: &str) -> Option<(Hardware, Vec<LoadFault>)> {
     use LoadFault::*;
     let slow = Slow {
@@ -134,6 +148,7 @@ fn find_conditions(name: &str) -> Option<(Hardware, Vec<LoadFault>)> {
                 WithholdingMode::AllPeers,
             ))],
         ),
+        "slow-voters" => (Hardware::PRIORITIZED, SLOW_VOTERS.to_vec()),
         "slow-signer" => (Hardware::REFERENCE, SLOW_SIGNER.to_vec()),
         "subset-after-ban" => (
             Hardware::REFERENCE,
@@ -165,7 +180,7 @@ fn find_conditions(name: &str) -> Option<(Hardware, Vec<LoadFault>)> {
 }
 
 impl LoadTest {
-    pub const CASE_NAMES: [&str; 29] = [
+    pub const CASE_NAMES: [&str; 30] = [
         "healthy",
         "frozen",
         "degraded",
@@ -186,6 +201,7 @@ impl LoadTest {
         "stall",
         "withheld-votes",
         "slow-signer",
+        "slow-voters",
         "subset-after-ban",
         "tunneled",
         "tunneled-frozen",

@@ -12,7 +12,7 @@ fn list_consensus_bodies(lane: OperatorId, first: u64, second: u64) -> Vec<Body>
         view: View(second),
         committed_height: Height(first),
         is_voting: true,
-        execution_delay_ms: first as u16,
+        work_delay_ms: first as u16,
         is_saturated: second > 0,
         held_sequences: vec![second; length],
         sent_ms: second as u16,

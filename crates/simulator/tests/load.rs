@@ -182,6 +182,28 @@ fn prove_within_three_seconds_in_every_degraded_scenario() {
     }
 }
 
+/// Two members report but do not vote, and every quorum needs a member that manages 18,000 of the
+/// offered 30,000 requests a second.
+#[test]
+fn keep_the_rate_and_refuse_the_excess_while_a_quorum_needs_slow_voters() {
+    let runs = Runs::run_case("slow-voters", |test| {
+        *test = LoadTest {
+            seed: test.seed,
+            load_ms: 18_000,
+            faulty_leader_count: Some(0),
+            ..LoadTest::find_case("slow-voters", 7).unwrap()
+        }
+    });
+    assert!(runs.compute_max(|report| report.compute_batched_ms(99)) <= 3_500);
+    assert!(runs.compute_min(|report| report.compute_committed_rate(6_000, 18_000)) >= 16_200);
+    assert!(runs.compute_max(|report| report.compute_max_lag_ms(..)) <= 1_500);
+    assert!(
+        runs.0
+            .iter()
+            .all(|report| report.count_unknown_outcomes() == 0)
+    );
+}
+
 /// Runs 7 operators, of which one executes 18,000 of the offered 30,000 requests a second.
 fn run_slow_signer(load_ms: u64, faulty_leader_count: usize) -> Runs {
     Runs::run_case("slow-signer", |test| {

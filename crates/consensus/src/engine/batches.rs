@@ -213,7 +213,8 @@ impl Consensus {
         let parent_ms = std::mem::replace(&mut self.last_timestamp_ms, commit.block.timestamp_ms);
         let interval_ms = commit.block.timestamp_ms.saturating_sub(parent_ms);
         if parent_ms > 0 {
-            self.capacity.record_block(&self.context, interval_ms);
+            self.capacity
+                .record_block(&self.context, now_ms, interval_ms);
         }
         let allowance = self.context.limits.compute_allowance(interval_ms);
         let is_paced = self.pacer.record_usage(&self.context, now_ms, byte_count);

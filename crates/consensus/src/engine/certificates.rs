@@ -47,6 +47,9 @@ impl Consensus {
     /// Records a valid `certificate`. Returns whether it committed a block with batches.
     pub(super) fn adopt_certificate(&mut self, now: Now, certificate: &QuorumCertificate) -> bool {
         self.evidence.record_certificate(certificate);
+        if certificate.data.round > self.chain.highest.data.round {
+            (self.peers).record_certificate(now.monotonic_ms, certificate.votes.signers);
+        }
         self.chain.record_certificate(certificate);
         if let Some(candidate) = self
             .voter

@@ -44,7 +44,7 @@ impl Consensus {
                 self.handle_progress(now, sender, progress)
             }
             Body::Proposal(proposal) => self.handle_proposal(now, sender, proposal),
-            Body::Vote { data, signature } => self.handle_vote(sender, data, signature),
+            Body::Vote { data, signature } => self.handle_vote(now_ms, sender, data, signature),
             Body::BatchWait { round, wait_ms } => (self.leader.iter_mut())
                 .for_each(|leader| leader.record_batch_wait(sender, round, wait_ms)),
             Body::Handover { data, signature } => {
@@ -67,6 +67,7 @@ impl Consensus {
             } => {
                 self.handle_certificate(now, sender, &highest);
                 self.new_views[sender] = self.new_views[sender].max(Some((view, signature)));
+                self.peers.record_vote(now_ms, sender);
                 let is_current = view == self.get_view();
                 self.leader
                     .iter_mut()
@@ -147,7 +148,11 @@ impl Consensus {
             .update_complaint(&mut self.context, now_ms, None);
     }
 
-    fn handle_vote(&mut self, sender: usize, data: VoteData, signature: BlsSignature) {
+    fn handle_vote(&mut self, now_ms: u64, sender: usize, data: VoteData, signature: BlsSignature) {
+        // An earlier vote shows in the certificate, unless it is invalid.
+        if data.round <= self.chain.highest.data.round {
+            self.peers.record_vote(now_ms, sender);
+        }
         self.evidence.record_vote(sender, data, signature);
         for leader in self.leader.iter_mut().chain(&mut self.previous_leader) {
             leader.record_vote(sender, &data, signature);

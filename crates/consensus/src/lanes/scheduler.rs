@@ -313,6 +313,13 @@ impl Scheduler {
         self.next_job_ms
     }
 
+    /// Returns whether a job has a batch of the current proposal. Other jobs would take its CPU time.
+    fn is_required_batch_running(&self) -> bool {
+        let mut batches =
+            (self.required.iter()).filter_map(|key| self.queues[key.0].batches.get(key));
+        batches.any(|received| received.is_running)
+    }
+
     /// Starts the jobs that are due. Large jobs cost less for each signature, so a job that is not
     /// full waits for more batches and for the running job, unless a vote needs it.
     pub fn start_jobs(
@@ -330,6 +337,9 @@ impl Scheduler {
             let required_bytes: usize = required.clone().map(|received| received.weight).sum();
             let eligible_bytes = self.compute_eligible_bytes((context, now_ms, lanes));
             let required = Vec::from_iter(required.map(ReceivedBatch::get_key));
+            if demand == Demand::Vote && required_bytes == 0 && self.is_required_batch_running() {
+                return;
+            }
             if required_bytes + eligible_bytes == 0 {
                 self.next_job_ms = None;
                 return;

@@ -216,6 +216,8 @@ pub(crate) struct Lanes {
     pub is_window_closed: bool,
     /// The weight of all batches that have become ready, or have committed before that.
     pub processed_bytes: u64,
+    /// The weight of all committed batches.
+    pub committed_bytes: u64,
     /// The sum of `byte_count` over `lanes`.
     pub byte_count: usize,
     /// Batches that the current proposal names and the lanes lack, and those that have arrived.
@@ -246,6 +248,7 @@ impl Lanes {
             forked_bytes: 0,
             is_window_closed: false,
             processed_bytes: 0,
+            committed_bytes: 0,
             byte_count: 0,
             required: BTreeMap::new(),
         }
@@ -295,6 +298,23 @@ impl Lanes {
         })
     }
 
+    /// Returns the sequence up to which a quorum of the members that `is_counted` reports to hold `lane`.
+    pub fn find_quorum_sequence(
+        &self,
+        context: &Context,
+        peers: &Peers,
+        lane: usize,
+        is_counted: impl Fn(usize) -> bool,
+    ) -> u64 {
+        let reports = self.iterate_reports(context, peers, lane).enumerate();
+        let mut sequences = Vec::from_iter(
+            reports.map(|(member, sequence)| u64::from(is_counted(member)) * sequence),
+        );
+        *sequences
+            .select_nth_unstable(context.committee.get_fault_limit())
+            .1
+    }
+
     /// Marks the held batches that a quorum reports as ready.
     pub fn scan_reports(&mut self, context: &Context, now_ms: u64, peers: &Peers) {
         let forked = self.lanes.iter().filter(|lane| lane.is_forked(now_ms));
@@ -308,10 +328,9 @@ impl Lanes {
             if self.lanes[index].unready_bytes == 0 {
                 continue;
             }
-            let mut reports = Vec::from_iter(self.iterate_reports(context, peers, index));
-            let (_, sequence, _) = reports.select_nth_unstable(context.committee.get_fault_limit());
+            let sequence = self.find_quorum_sequence(context, peers, index, |_| true);
             let lane = &mut self.lanes[index];
-            let slots = lane.slots.range_mut(..=lane.held_sequence.min(*sequence));
+            let slots = lane.slots.range_mut(..=lane.held_sequence.min(sequence));
             for (_, slot) in slots.filter(|(_, slot)| slot.ready_ms.is_none()) {
                 slot.ready_ms = Some(now_ms);
                 lane.unready_bytes -= slot.weight;
@@ -457,6 +476,7 @@ impl Lanes {
     /// Records the commit of a block whose batches have the weight `byte_count`.
     pub fn record_block(&mut self, context: &Context, now_ms: u64, byte_count: usize) {
         let load_ms = context.timing.load_ms;
+        self.committed_bytes += byte_count as u64;
         self.committed_blocks
             .retain(|(ms, _)| now_ms < ms + load_ms);
         self.committed_blocks

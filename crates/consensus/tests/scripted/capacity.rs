@@ -51,6 +51,7 @@ impl LoadedRegistry {
                     held_sequences: vec![index, 0, 0, 0],
                     is_voting: true,
                     is_saturated: saturated.contains(reporter),
+                    work_delay_ms: 500 * u16::from(saturated.contains(reporter)),
                     ..Progress::default()
                 };
                 harness.deliver_message(*reporter, Body::Progress(progress));
@@ -59,6 +60,13 @@ impl LoadedRegistry {
             self.parent = Some(block);
         }
         harness.consensus.get_backlog_limit()
+    }
+
+    fn deliver_unordered_batches(&mut self) {
+        for lane in [1, 2] {
+            let batch = build_batch(lane, 1, &build_request(lane.into(), 0));
+            self.harness.deliver_message(lane, Body::Batch(batch));
+        }
     }
 
     fn is_reporting_saturation(&mut self) -> bool {
@@ -79,9 +87,9 @@ fn assert_measured_backlog(actual: usize) {
 }
 
 #[test]
-fn ignore_saturation_that_only_faulty_members_report() {
+fn keep_the_limits_without_a_queue_whatever_members_report() {
     assert_eq!(
-        LoadedRegistry::start().run_rounds(30, &[0, 1, 2], &[2]),
+        LoadedRegistry::start().run_rounds(30, &[0, 1, 2], &[0, 1, 2]),
         FULL_BACKLOG
     );
 }
@@ -94,15 +102,30 @@ fn keep_the_limits_while_members_are_silent_and_none_is_saturated() {
     );
 }
 
+/// The committed rate stays at 10,000 transfers a second while the batches of two lanes wait.
 #[test]
-fn admit_the_processed_rate_and_no_less_however_long_a_quorum_reports_saturation() {
-    for (reporters, saturated) in [(&[0, 1, 2][..], &[1, 2][..]), (&[0, 1], &[1])] {
-        let mut registry = LoadedRegistry::start();
-        for round_count in [15, 60] {
-            assert_measured_backlog(registry.run_rounds(round_count, reporters, saturated));
-        }
-        assert_eq!(registry.run_rounds(18, &[0, 1, 2], &[]), FULL_BACKLOG);
+fn admit_most_of_the_committed_rate_however_long_batches_wait_for_a_slow_voter() {
+    let mut registry = LoadedRegistry::start();
+    registry.deliver_unordered_batches();
+    assert_eq!(registry.run_rounds(15, &[0, 1, 2], &[]), FULL_BACKLOG);
+    for round_count in [5, 60] {
+        let actual = registry.run_rounds(round_count, &[0, 1, 2], &[2]);
+        assert_measured_backlog(actual * 100 / 70);
     }
+    assert_eq!(registry.run_rounds(22, &[0, 1, 2], &[]), FULL_BACKLOG);
+}
+
+#[test]
+fn measure_no_capacity_while_commits_have_stalled() {
+    let mut registry = LoadedRegistry::start();
+    registry.deliver_unordered_batches();
+    registry.harness.advance_time(1_500);
+    let actual = registry.run_rounds(6, &[0, 1, 2], &[2]);
+    let expected = MEASURED_BACKLOG * 55 / 100..=MEASURED_BACKLOG * 70 / 100;
+    assert!(
+        expected.contains(&actual),
+        "{actual} bytes, expected {expected:?}"
+    );
 }
 
 #[test]
@@ -145,18 +168,14 @@ fn report_saturation_while_verification_or_execution_is_behind() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a starved voter keeps its clients")]
 fn shed_clients_while_only_the_own_verification_is_behind() {
     let mut registry = LoadedRegistry::start();
     registry.harness.is_verifier_stalled = true;
     registry.run_rounds(10, &[0, 1, 2], &[]);
     assert!(registry.is_reporting_saturation());
     let harness = &mut registry.harness;
-    let budget_bytes = harness.consensus.compute_admission_budget(harness.now);
-    assert!(
-        budget_bytes == 0,
-        "known issue: a starved voter keeps its clients: {budget_bytes} bytes"
-    );
+    let closure = harness.consensus.find_lane_closure(harness.now);
+    assert_eq!(closure, Some(LaneClosure::Lagging));
 }
 
 /// A slow leader would otherwise lower the estimate.

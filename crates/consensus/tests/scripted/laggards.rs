@@ -43,10 +43,10 @@ fn is_admitting(delay_ms: u64, reports_ms: [u16; 3]) -> bool {
     let mut harness = Harness::start_fresh(3);
     harness.is_execution_stalled = true;
     harness.extend_chain(None, 3, 0);
-    for (peer, execution_delay_ms) in (0..).zip(reports_ms) {
+    for (peer, work_delay_ms) in (0..).zip(reports_ms) {
         let progress = Progress {
             held_sequences: vec![0; 4],
-            execution_delay_ms,
+            work_delay_ms,
             ..Progress::default()
         };
         harness.deliver_message(peer, Body::Progress(progress));

@@ -441,7 +441,38 @@ fn let_small_batch_wait_only_for_due_batches_of_a_flood() {
     assert!(index.is_some_and(|index| index <= 2 * 28), "{index:?}");
 }
 
-/// Operator 2 votes but does not report the large batch, which is ready through operator 3.
+fn deliver_late_vote(harness: &mut Harness, operator: u16, block: &Block) {
+    let data = build_vote(block);
+    let signature = sign_statement(operator, Statement::Vote(data));
+    harness.deliver_message(operator, Body::Vote { data, signature });
+}
+
+/// Operator 2 votes, but does not report the large batch. Operator 3 reports it, and votes late or never.
+#[test]
+fn wait_for_the_report_of_a_needed_voter_until_the_omission_is_almost_overdue() {
+    for (has_late_votes, expected_delay_ms) in [(true, 300..500), (false, 600..1_000)] {
+        let mut harness = Harness::start_with_rate(0, 2_000);
+        open_view(&mut harness);
+        let mut block = take_proposal(&mut harness).unwrap();
+        let batch_ms = block.timestamp_ms + 1_000;
+        while block.batches.is_empty() && block.timestamp_ms < batch_ms + 2_000 {
+            if (batch_ms..batch_ms + 100).contains(&block.timestamp_ms) {
+                let batch = build_batch(1, 1, &build_request(0, 40_000));
+                harness.deliver_message(1, Body::Batch(batch));
+                harness.deliver_reports(&[1, 3], [0, 1, 0, 0]);
+            }
+            let parent = block;
+            block = finish_round(&mut harness, &parent);
+            if has_late_votes {
+                deliver_late_vote(&mut harness, 3, &parent);
+            }
+        }
+        let delay_ms = block.timestamp_ms - batch_ms;
+        assert!(expected_delay_ms.contains(&delay_ms), "{delay_ms} ms");
+    }
+}
+
+/// Operator 2 votes but does not report the large batch, which is ready through the late voter 3.
 #[test]
 fn wait_longer_for_reports_of_the_last_quorum_after_a_long_round() {
     for (round_ms, expected_delay_ms) in [(160, 300..500), (400, 500..700)] {
@@ -453,7 +484,9 @@ fn wait_longer_for_reports_of_the_last_quorum_after_a_long_round() {
         harness.deliver_reports(&[1, 3], [0, 1, 0, 0]);
         harness.advance_time(round_ms);
         while block.batches.is_empty() && block.timestamp_ms < start_ms + 1_000 {
-            block = finish_round(&mut harness, &block);
+            let parent = block;
+            block = finish_round(&mut harness, &parent);
+            deliver_late_vote(&mut harness, 3, &parent);
         }
         let delay_ms = block.timestamp_ms - start_ms;
         assert!(

@@ -95,6 +95,21 @@ fn verify_batches_of_proposal_before_earlier_ones() {
 }
 
 #[test]
+fn start_no_other_job_while_a_vote_waits_for_the_verification_of_its_batches() {
+    let mut harness = Harness::start_fresh(3);
+    enqueue_batches(&mut harness, 1, 8, PADDING_BYTES);
+    let block = Block {
+        batches: enqueue_batches(&mut harness, 2, 3, PADDING_BYTES),
+        ..harness.build_block(None, 0, 1)
+    };
+    enqueue_message(&mut harness, 0, build_proposal(&block, None));
+    let mut jobs = take_jobs(&mut harness);
+    assert_eq!(jobs.len(), 1);
+    (harness.consensus).handle_verified_batches(harness.now, jobs.remove(0).run());
+    assert!(take_jobs(&mut harness).len() > 1);
+}
+
+#[test]
 fn verify_copies_once_but_another_signature_of_the_same_id_again() {
     let mut harness = Harness::start_fresh(3);
     let request = build_request(0, 0);

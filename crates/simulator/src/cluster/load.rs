@@ -287,6 +287,15 @@ impl LoadRun<'_> {
         tracing::warn!(faulty = ?self.faulty, "faults start");
         let byzantine = self.cluster.scenario.list_byzantine_operators();
         let last_honest = self.iterate_honest_operators().last();
+        let last_leaders = Vec::from_iter(
+            self.cluster
+                .list_leaders()
+                .into_iter()
+                .flatten()
+                .rev()
+                .filter(|id| !self.faulty.contains(id))
+                .take(2),
+        );
         for fault in &self.test.faults {
             let (cluster, indices) = (
                 &mut self.cluster,
@@ -308,6 +317,12 @@ impl LoadRun<'_> {
                 LoadFault::SlowExecution { execution_ns } => {
                     let index = last_honest.expect("most operators are honest").0.into();
                     (cluster.get_resources()).set_execution_cost(index, execution_ns)
+                }
+                LoadFault::SlowProcessors { cpu_millicores } => {
+                    for operator in &last_leaders {
+                        (cluster.get_resources())
+                            .set_cpu_millicores(operator.0.into(), cpu_millicores)
+                    }
                 }
                 LoadFault::SlowDisk { fsync_delay_ms } => {
                     let index = last_honest.expect("most operators are honest").0.into();

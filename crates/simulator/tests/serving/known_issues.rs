@@ -1,8 +1,6 @@
 //! Slow operators, slow networks, fast clocks and a full disk (`docs/known-issues.md`). Any change of
 //! the order of events moves a failure to other seeds, so the tests stop at the first of several.
 
-use std::cell::Cell;
-
 use vidalia_consensus::Body;
 use vidalia_replica::Message;
 use vidalia_simulator::{
@@ -10,7 +8,7 @@ use vidalia_simulator::{
     Scenario, Setup, WithholdingMode, run_load_test, run_scenario,
 };
 use vidalia_types::{
-    OperatorId, Recipient,
+    OperatorId,
     limits::{MAX_CHECKPOINT_LAG_MS, PERIOD_MS},
 };
 
@@ -85,57 +83,17 @@ fn sign_on_time_from_the_onset_of_a_starved_signer() {
     }
 }
 
-fn find_body(message: &Message) -> Option<&Body> {
+pub fn find_body(message: &Message) -> Option<&Body> {
     match message {
         Message::Consensus(message) => Some(&message.body),
         _ => None,
     }
 }
 
-fn get_consensus_position(cluster: &Cluster) -> (u64, OperatorId) {
+pub fn get_consensus_position(cluster: &Cluster) -> (u64, OperatorId) {
     let status = cluster.get_frontend(OBSERVER).unwrap().get_status();
     let status = status.consensus.as_ref().unwrap();
     (status.view.0, status.leader)
-}
-
-#[test]
-#[should_panic(expected = "known issue: a repeated vote is written again")]
-fn repeat_vote_without_a_write() {
-    let (scenario, vote_count) = (build_idle_scenario(0, 4), Cell::new(0));
-    let proposal = Cell::new(None);
-    let mut cluster = Cluster::open(&scenario).unwrap();
-    cluster.run_for(1_000).unwrap();
-    let (_, leader) = get_consensus_position(&cluster);
-    let voter = OperatorId((leader.0 + 1) % 4);
-    // The voter gets one proposal, and nothing after it.
-    let (mut has_proposal, proposal, vote_count) = (false, &proposal, &vote_count);
-    cluster.set_filter(move |envelope| {
-        let body = find_body(envelope.message);
-        if has_proposal && envelope.from == voter && matches!(body, Some(Body::Vote { .. })) {
-            vote_count.set(vote_count.get() + 1);
-        }
-        if envelope.to == voter && has_proposal {
-            return Delivery::Drop;
-        }
-        if envelope.to == voter && matches!(body, Some(Body::Proposal(_))) {
-            proposal.set(Some(envelope.message.clone()));
-            has_proposal = true;
-        }
-        Delivery::Deliver
-    });
-    cluster.run_until(1_000, |_| vote_count.get() > 0).unwrap();
-    cluster.run_for(100).unwrap();
-    let count_writes = |cluster: &mut Cluster| cluster.get_disks(voter).data.get_operation_count();
-    let (earlier_count, message) = (count_writes(&mut cluster), proposal.take().unwrap());
-    vote_count.set(0);
-    let recipient = Recipient::Operator(voter);
-    cluster.inject_message(leader, recipient, &message).unwrap();
-    cluster.run_until(1_000, |_| vote_count.get() > 0).unwrap();
-    let write_count = count_writes(&mut cluster) - earlier_count;
-    assert!(
-        write_count == 0,
-        "known issue: a repeated vote is written again: {write_count} disk operations"
-    );
 }
 
 /// Returns the longest time within `duration_ms` by which `OBSERVER` lacked the checkpoint of a period

@@ -9,6 +9,7 @@ mod known_issues;
 mod lost_keys;
 mod reboots;
 mod rebuilds;
+mod repeated_votes;
 mod restarts;
 mod secrets;
 mod signing_outage;

@@ -103,6 +103,10 @@ impl Resources {
         self.hosts[index].cpu.competing_thread_count = thread_count;
     }
 
+    pub fn set_cpu_millicores(&mut self, index: usize, millicores: u64) {
+        self.hosts[index].cpu.millicores = millicores;
+    }
+
     pub fn set_execution_cost(&mut self, index: usize, execution_ns: u64) {
         self.hosts[index].execution_ns = execution_ns;
     }

@@ -117,7 +117,7 @@ fn encode_consensus_messages() -> Samples {
         view,
         committed_height: HEIGHT,
         is_voting: true,
-        execution_delay_ms: 26,
+        work_delay_ms: 26,
         is_saturated: false,
         held_sequences: vec![20],
         sent_ms: 21,
