@@ -90,7 +90,13 @@ impl OmissionMonitor {
 
     /// Returns the times that the leader must pass over no longer: those of a batch for its due time, and
     /// of most lanes for their last commit. Its rounds take `round_ms`.
-    pub fn find_urgent_times(&self, now_ms: u64, timeout_ms: u64, round_ms: u64) -> UrgentTimes {
+    pub fn find_urgent_times(
+        &self,
+        now_ms: u64,
+        lanes: &Lanes,
+        timeout_ms: u64,
+        round_ms: u64,
+    ) -> UrgentTimes {
         let find_passed_ms = |deadline_ms: u64| {
             let age_ms =
                 deadline_ms.saturating_sub(LEAD_COMMITS as u64 * round_ms + timeout_ms / 3);
@@ -102,9 +108,15 @@ impl OmissionMonitor {
             (commits.find(|(_, commit_ms)| now_ms >= commit_ms + age_ms))
                 .map_or(0, |(passed, _)| passed.due_ms.max(passed.stalled_ms))
         };
+        let stalled_ms = find_passed_ms(timeout_ms);
+        let start_times_ms = lanes
+            .lanes
+            .iter()
+            .filter_map(|lane| lane.find_stall_start_ms(0));
+        let stalled_count = start_times_ms.filter(|ms| *ms < stalled_ms).count();
         UrgentTimes {
             due_ms: find_passed_ms(compute_single_lane_ms(timeout_ms)),
-            stalled_ms: find_passed_ms(timeout_ms),
+            stalled_ms: u64::from(2 * stalled_count >= lanes.lanes.len()) * stalled_ms,
         }
     }
 

@@ -328,7 +328,7 @@ fn send_half_a_quota_before_peers_report_and_the_rest_before_a_commit() {
 
 #[test]
 fn send_fewer_batches_after_a_slow_commit() {
-    for (delay_count, expected_count) in [(1, 10), (10, 5)] {
+    for (delay_count, expected_count) in [(1, 10), (10, 4)] {
         let mut harness = Harness::start_fresh(3);
         harness.consensus.submit_request(&build_request(0, 0));
         let parent = harness.extend_chain(None, delay_count, 100);

@@ -448,9 +448,10 @@ fn deliver_late_vote(harness: &mut Harness, operator: u16, block: &Block) {
 }
 
 /// Operator 2 votes, but does not report the large batch. Operator 3 reports it, and votes late or never.
+/// The batch is due after 575 ms, and overdue 1.5 s later.
 #[test]
 fn wait_for_the_report_of_a_needed_voter_until_the_omission_is_almost_overdue() {
-    for (has_late_votes, expected_delay_ms) in [(true, 300..500), (false, 600..1_000)] {
+    for (has_late_votes, expected_delay_ms) in [(true, 300..500), (false, 1_600..1_900)] {
         let mut harness = Harness::start_with_rate(0, 2_000);
         open_view(&mut harness);
         let mut block = take_proposal(&mut harness).unwrap();
