@@ -47,6 +47,25 @@ With the header, released clients behave as before, and the preference ends when
 
 The tunnel and its kernel threads took about 0.48 cores for 5,100 packets a second in that run, so the last two rows should be worth about 0.05 and 0.03 cores. That is an extrapolation.
 
+## On real processes
+
+The five changes to the clients and the operator's first two, together (8b66fb0a against 7ce0096f), ran alternately on 32 idle cores over loopback, with 1.5 million receipts without terms. Each cell lists every run.
+19 operators with an ordering rate of 12,000 took 9,500 writes a second for 30 s. At second 5, six were paused for good, and a seventh for 2.5 s.
+
+| | Before | After |
+|---|---|---|
+| Block proof p99, s | 5.9, 5.3, 4.9 | 5.5, 5.5, 5.4 |
+| Its p99.9 | 11.3, 9.8, 8.0 | 6.9, 7.2, 7.8 |
+| Its maximum | 13.5, 10.7, 10.5 | 7.7, 8.7, 9.2 |
+| Hedges, thousands | 23.7, 16.3, 16.1 | 6.9, 8.2, 7.9 |
+| Refused calls | 1,654, 1,503, 1,399 | 491, 445, 476 |
+
+**The p99 did not improve**, unlike in the models; the tail beyond it and the wasted calls did. We did not find what sets that p99.
+
+Beside each run, two registries of seven took 20,000 writes a second with two operators paused and two limited to 0.15 to 0.19 cores. They committed 8,000 to 8,600 a second before and 7,300 to 9,500 after,
+with 42,000 to 56,000 and 30,000 to 66,000 unknown outcomes, and the slow operators spent about 30% of their time on clients in both. **That is no gain.** Both commits still count an operator as lagging only
+for 500 ms after a late execution, so these changes depend on a longer state of starvation in consensus.
+
 ## Unknown outcomes
 
 A refusal proves nothing, and the same bytes may have been submitted before, so a client's submission still ends as unknown if the backlog outlasts the request. The load driver now proves
@@ -61,6 +80,9 @@ Operators that send a head and then drop the write remain the worst case if they
 | Once over `f` operators have refused, every operator gets a window | 5.5; 5.9 s | Those windows count as refusals, so the client would call the registry saturated for as long as one operator refuses. |
 | Meanwhile, at most four calls to an operator without an answer in the last second | 6.2; 9.1 s | No clear gain. |
 | No call at all to an avoided operator, in place of 2 | as with 2 | False suspicions would leave lanes unused. |
+
+In scenario 264707 a starved machine received about 500 control messages a second, 200 more than it sent. In the simulator, an excess of that size is the complaints of the faulty leaders' group,
+which no receiver can prevent. The remaining packets follow the rates of batches and progress reports.
 
 Not built: sharing the driver's calls for background proofs, or resolving a copy by its original's acknowledgment in the same client. Both would only lighten the benchmark.
 Reads by nonce already avoid an operator that is slower than the median one, and get a hedge at 1.5 times that median.
