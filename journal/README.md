@@ -54,6 +54,7 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [Lost batches on the voting path](decisions/lost-batches.md)
 - [An operator that cannot decrypt the next sharing](decisions/lost-ceremony-keys.md)
 - [Overload: limits from the measured capacity](decisions/measured-capacity.md)
+- [Flow control that follows the members that vote](decisions/members-that-vote.md)
 - [Slow machines that every quorum needs](decisions/needed-slow-voters.md)
 - [One definition of an operation](decisions/one-definition-of-an-operation.md)
 - [Commits faster than the slowest needed signer](decisions/outrunning-the-slowest-member.md)
@@ -379,11 +380,14 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [An operator that could only dial, or only be dialed, did not catch up](bugs/consensus/one-way-reachability.md)
 - [An owner's lane comes first in a repair request](bugs/consensus/own-lane-first-in-repair.md)
 - [A past disk stall delayed a leader change](bugs/consensus/past-disk-stall-blocks-leader-change.md)
+- [A repeated proposal made a voter sync its vote again](bugs/consensus/repeated-vote-is-written-again.md)
+- [Members that reported but did not vote hid the capacity](bugs/consensus/reports-without-votes-hide-the-capacity.md)
 - [Backoff resets and replayed fork evidence](bugs/consensus/resets-and-replays.md)
 - [Responses to faulty peers delayed votes](bugs/consensus/responses-delay-votes.md)
 - [Saturated machines signed late](bugs/consensus/saturated-machines-sign-late.md)
 - [Slow rounds used the time of later successors](bugs/consensus/slow-rounds-use-time-of-successors.md)
 - [Slow votes and returning members interrupted signing for over 20 s](bugs/consensus/slow-votes-interrupt-signing.md)
+- [A starved voter kept its clients](bugs/consensus/starved-voter-keeps-clients.md)
 - [Writes starve while lanes equivocate](bugs/consensus/writes-starve-under-equivocation.md)
 
 ## bugs/csv

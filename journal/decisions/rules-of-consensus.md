@@ -1,6 +1,7 @@
 # Constants of lanes and leader changes
 
 These are the detailed rules and constants during the development of release 0.3.0, with their reasons. The specification states the mechanisms, and the code has the current values.
+The capacity, the shedding and the wait for reports [have changed since](members-that-vote.md).
 
 ## Messages
 
