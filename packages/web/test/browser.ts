@@ -36,11 +36,17 @@ export async function fillForm(page: Page, fields: Record<string, string>): Prom
 export async function readResult(page: Page): Promise<Record<string, string>> {
   const result = page.locator("#result:not([data-tone=pending])");
   await result.waitFor();
-  const labels = await page.locator("#facts dt:visible").allTextContents();
-  const values = await page.locator("#facts dd:visible").allTextContents();
-  return {
-    tone: (await result.getAttribute("data-tone")) ?? "",
-    verdict: await page.locator(".verdict").innerText(),
-    ...Object.fromEntries(labels.map((label, index) => [label, values[index] ?? ""])),
-  };
+  // One evaluation reads everything, because the page may show a second view at any time.
+  return result.evaluate((element: HTMLElement) => {
+    const labels = [...element.querySelectorAll("#facts dt")].filter((label) =>
+      label.checkVisibility(),
+    );
+    return {
+      tone: element.dataset.tone ?? "",
+      verdict: element.querySelector<HTMLElement>(".verdict")?.innerText ?? "",
+      ...Object.fromEntries(
+        labels.map((label) => [label.textContent, label.nextElementSibling?.textContent ?? ""]),
+      ),
+    };
+  });
 }

@@ -320,15 +320,13 @@ async fn resume_rebuild_after_kill_and_backfill_history() {
     wait_until("a terms segment is stored", has_segment).await;
     assert_eq!(cluster.get_path(TARGET, "/readyz").await.status, 503);
     let admin_url = cluster.registry.operators[3].admin_url.as_ref().unwrap();
-    let metrics = wait_for_success(&format!("{admin_url}/metrics")).await.text;
-    assert!(
-        metrics.contains("vidalia_phase{phase=\"terms\"} 1"),
-        "{metrics}"
-    );
-    assert!(
-        !metrics.contains("vidalia_sync_fetched_bytes 0"),
-        "{metrics}"
-    );
+    // The metrics are published after the segment.
+    wait_until("the metrics show the download of terms", async || {
+        let metrics = wait_for_success(&format!("{admin_url}/metrics")).await.text;
+        let has_bytes = !metrics.contains("vidalia_sync_fetched_bytes 0");
+        (has_bytes && metrics.contains("vidalia_phase{phase=\"terms\"} 1")).then_some(())
+    })
+    .await;
     cluster.processes.kill_operators(&[TARGET]).unwrap();
     cluster.processes.start_operator(TARGET).unwrap();
     wait_for_status(&cluster, TARGET, |status| {
