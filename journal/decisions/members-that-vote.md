@@ -16,6 +16,7 @@ verified, and completed a quorum with spare capacity. So the aim was to treat a 
 | Shorter waits for unreported batches | Their limit aims at 200 ms, not 400. The old aim alone broke the obligation of a commit in every 300 ms. |
 | The capacity follows a standing queue | It falls while `f + 1` lanes have a batch older than 400 ms and four rounds, blocks commit, and a voter reports a delay. It is then 70% of the committed rate, which the headroom makes 1.75 s of it. Reports alone lower nothing any more. |
 | A stall measures nothing | Rates count only time in which blocks commit or the own work waits. On 100 machines the estimate from a stall had probably left 60% of the capacity unused for six seconds. |
+| The same for checkpoints | A late checkpoint of a period with under half of the recent bytes no longer sets the rate of the pacer, which then grew from a third of the load by 45% a period. A limiting pacer also no longer counts as own saturation at every operator; it is a reason for a standing queue. |
 | Shedding by a decaying peak | The longer of the delays of verification and execution, at most 1.5 s, with a half-life of 1.5 s. An operator sheds from 210 ms on, if `1.5 f` peers report under half of its delay. |
 | A vote's batches come first | No other verification job starts while one of them runs. |
 | Batches at most every 240 ms under load | Each then carries the report that would otherwise follow alone after 250 ms. |

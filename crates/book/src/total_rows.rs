@@ -21,8 +21,8 @@ const ROUND_DIGIT_COUNT: usize = 2;
 const SIMILARITY_DIVISOR: u128 = 5;
 /// A quantity is an ordinary load only if the book has at least this many similar ones.
 const MIN_SIMILAR_COUNT: usize = 3;
-/// A sum is improbable if similar loads would match one in fewer than one of this many books.
-const BOOKS_PER_COINCIDENCE: u128 = 1_000;
+/// Sums are improbable if similar loads would match them all in a smaller part of the books.
+const MIN_COINCIDENCE_PROBABILITY: f64 = 0.005;
 
 /// Returns the lines of the rows that have the position and the quantity of a total. A row whose
 /// line is in the set counts as a load.
@@ -141,18 +141,23 @@ fn compute_nominal_mass(entry: &Entry) -> Mass {
 /// Returns the lines of the `rows` that look like totals or subtotals.
 /// Unless `is_complete`, the file has further rows, which are malformed.
 pub(crate) fn find_sum_lines(rows: &[Row<Entry>], is_complete: bool) -> BTreeSet<usize> {
-    let finders: [SumFinder; 3] = [
-        &|_| find_outer_sum_lines(rows, is_complete),
+    let finders: [SumFinder; 2] = [
         &|load_lines| find_section_sum_lines(rows, load_lines),
         &|load_lines| find_group_sum_lines(rows, load_lines),
     ];
     let candidates = finders.map(|find_lines| find_lines(&BTreeSet::new()));
-    let load_lines = find_load_lines(rows, &candidates.iter().flatten().copied().collect());
+    let probabilities =
+        compute_coincidence_probabilities(rows, &candidates.iter().flatten().copied().collect());
+    let is_load = |(_, probability): &(&usize, &f64)| **probability > 0.0;
+    let load_lines =
+        BTreeSet::from_iter(probabilities.iter().filter(is_load).map(|(line, _)| *line));
     let mut lines = BTreeSet::from_iter(find_unique_sum_lines(rows));
     lines.extend(find_subtotal_lines(rows));
+    lines.extend(find_outer_sum_lines(rows, is_complete));
     for (find_lines, candidates) in finders.into_iter().zip(candidates) {
         // In a book with subtotals, the small ones resemble loads.
-        if candidates.iter().any(|line| !load_lines.contains(line)) {
+        let probability: f64 = candidates.iter().map(|line| probabilities[line]).product();
+        if probability < MIN_COINCIDENCE_PROBABILITY {
             lines.extend(candidates);
         }
         // A load that equals a sum by chance would hide the total that includes it.
@@ -162,16 +167,18 @@ pub(crate) fn find_sum_lines(rows: &[Row<Entry>], is_complete: bool) -> BTreeSet
     lines
 }
 
-/// Returns the lines of the `rows` that equal a sum by chance, if at all: the rows outside
-/// `candidate_lines` have enough similar quantities. Each of those matches a sum with a probability
-/// of about its rounding interval divided by its mass.
-fn find_load_lines(rows: &[Row<Entry>], candidate_lines: &BTreeSet<usize>) -> BTreeSet<usize> {
+/// Returns for the line of each of the `rows` how probably a load of its size equals a sum by chance.
+/// Each similar quantity outside `candidate_lines` does with about its rounding interval divided by its mass.
+fn compute_coincidence_probabilities(
+    rows: &[Row<Entry>],
+    candidate_lines: &BTreeSet<usize>,
+) -> BTreeMap<usize, f64> {
     let convert_mass = |mass: Mass| u128::from(mass.round_up_to_grams().unwrap_or(u64::MAX));
     let loads = (rows.iter()).filter(|row| !candidate_lines.contains(&row.line));
     let mut load_grams =
         Vec::from_iter(loads.map(|row| convert_mass(compute_nominal_mass(&row.value))));
     load_grams.sort_unstable();
-    let is_load = |row: &&Row<Entry>| {
+    let compute_probability = |row: &Row<Entry>| {
         let summand = Summand::new(&row.value);
         let grams = convert_mass(summand.mass);
         let margin = grams / SIMILARITY_DIVISOR;
@@ -179,10 +186,14 @@ fn find_load_lines(rows: &[Row<Entry>], candidate_lines: &BTreeSet<usize>) -> BT
             - load_grams.partition_point(|other| *other < grams - margin)
             - usize::from(!candidate_lines.contains(&row.line));
         let interval_grams = 2 * convert_mass(summand.tolerance);
-        similar_count >= MIN_SIMILAR_COUNT
-            && similar_count as u128 * interval_grams * BOOKS_PER_COINCIDENCE >= grams
+        match similar_count >= MIN_SIMILAR_COUNT {
+            true => (similar_count as f64 * interval_grams as f64 / grams.max(1) as f64).min(1.0),
+            false => 0.0,
+        }
     };
-    rows.iter().filter(is_load).map(|row| row.line).collect()
+    rows.iter()
+        .map(|row| (row.line, compute_probability(row)))
+        .collect()
 }
 
 /// Returns the lines of the first and the last row, of the file and of each commodity, if it is the

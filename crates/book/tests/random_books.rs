@@ -116,3 +116,38 @@ fn refuse_a_single_subtotal_that_exceeds_the_loads() {
         assert!(list_refused_indexes(&rows).contains(&index), "seed {seed}");
     }
 }
+
+fn build_loads(holder: u32, commodity: &'static str, kilograms: &[u64]) -> Vec<Load> {
+    let build_load = |kilograms: &u64| Load {
+        holder,
+        commodity,
+        day: 1,
+        kilograms: *kilograms,
+    };
+    kilograms.iter().map(build_load).collect()
+}
+
+#[test]
+fn refuse_the_total_of_a_commodity_that_resembles_the_loads_of_another() {
+    for load_count in [3, 300] {
+        let kilograms = Vec::from_iter((0..load_count).map(|index| 24_630 + 10 * index));
+        let mut rows = build_loads(1, "corn", &kilograms);
+        rows.extend(build_loads(1, "oats", &[11_840, 13_520, 25_360]));
+        assert!(list_refused_indexes(&rows).contains(&(rows.len() - 1)));
+    }
+}
+
+#[test]
+fn refuse_several_subtotals_of_trucks_that_resemble_rail_cars() {
+    for car_count in [3, 30] {
+        let kilograms = Vec::from_iter((0..car_count).map(|index| 98_100 + 100 * index));
+        let (mut rows, mut expected) = (build_loads(0, "corn", &kilograms), Vec::new());
+        for holder in 1..=5 {
+            let trucks = [24_100, 25_300, 24_700, 25_200 + 100 * u64::from(holder)];
+            let trucks = build_loads(holder, "corn", &trucks);
+            rows.extend(trucks.iter().copied().chain([build_total(&trucks)]));
+            expected.push(rows.len() - 1);
+        }
+        assert_eq!(list_refused_indexes(&rows), expected, "{car_count} cars");
+    }
+}

@@ -9,7 +9,7 @@
 use std::collections::VecDeque;
 
 use super::Lanes;
-use crate::{context::Context, peers::Peers};
+use crate::{Progress, context::Context, peers::Peers};
 
 /// The estimate is at least the ordering rate divided by this.
 const MIN_RATE_DIVISOR: u64 = 100;
@@ -87,19 +87,22 @@ impl Capacity {
         self.bytes_per_second < context.limits.bytes_per_second
     }
 
-    /// Returns whether honest lanes wait long for their proposal, and a member that votes is behind. A
-    /// quorum of reports would not show that, because it may include members that do not vote.
+    /// Returns whether honest lanes wait long for their proposal, and a member that votes is behind or
+    /// checkpoints limit the rate. A quorum of reports may include members that neither vote nor sign.
     fn has_quorum_queue(
         &self,
         context: &Context,
         now_ms: u64,
         (lanes, peers): (&Lanes, &Peers),
+        is_paced: bool,
     ) -> bool {
         let timing = &context.timing;
+        let is_behind = |progress: &Progress| {
+            u64::from(progress.work_delay_ms) >= timing.max_verification_delay_ms
+        };
         lanes.honest_age_ms > timing.max_proposal_wait_ms + COMMIT_ROUNDS * self.block_interval_ms
-            && (peers.iterate_voters(timing, now_ms)).any(|(_, progress)| {
-                u64::from(progress.work_delay_ms) >= timing.max_verification_delay_ms
-            })
+            && (is_paced
+                || (peers.iterate_voters(timing, now_ms)).any(|(_, progress)| is_behind(progress)))
     }
 
     /// Returns the bytes that were processed and committed in a second of the recent active time.
@@ -125,13 +128,14 @@ impl Capacity {
     }
 
     /// Updates the estimate and `context.limits`, once in a round interval. It is a measured rate while
-    /// a queue stands, and grows otherwise. `has_own_queue` says whether verification or execution is behind.
+    /// a queue stands, and grows otherwise. `has_own_queue` says whether verification or execution is
+    /// behind, and `is_paced` whether checkpoints limit the rate.
     pub fn update_estimate(
         &mut self,
         context: &mut Context,
         now_ms: u64,
         (lanes, peers): (&Lanes, &Peers),
-        has_own_queue: bool,
+        (has_own_queue, is_paced): (bool, bool),
     ) {
         let timing = &context.timing;
         let is_standing = |start_ms: Option<u64>| {
@@ -148,7 +152,7 @@ impl Capacity {
         if is_committing || self.is_saturated {
             self.record_sample(context, elapsed_ms, lanes);
         }
-        let has_quorum_queue = self.has_quorum_queue(context, now_ms, (lanes, peers));
+        let has_quorum_queue = self.has_quorum_queue(context, now_ms, (lanes, peers), is_paced);
         self.quorum_queue_start_ms = (has_quorum_queue && is_committing)
             .then(|| self.quorum_queue_start_ms.unwrap_or(now_ms));
         let (processed_rate, committed_rate) = self.compute_rates();

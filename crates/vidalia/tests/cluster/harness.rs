@@ -25,8 +25,17 @@ pub const ACCOUNT_COUNT: u32 = 50;
 pub const TIMEOUT: Duration = Duration::from_secs(90);
 
 /// Polls `get_value` until it returns a value.
-pub async fn wait_until<T>(description: &str, mut get_value: impl AsyncFnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + TIMEOUT;
+pub async fn wait_until<T>(description: &str, get_value: impl AsyncFnMut() -> Option<T>) -> T {
+    wait_with_delay(description, Duration::ZERO, get_value).await
+}
+
+/// Like `wait_until`, for an event that the operators may postpone by `delay`.
+pub async fn wait_with_delay<T>(
+    description: &str,
+    delay: Duration,
+    mut get_value: impl AsyncFnMut() -> Option<T>,
+) -> T {
+    let deadline = Instant::now() + delay + TIMEOUT;
     loop {
         if let Some(value) = get_value().await {
             return value;

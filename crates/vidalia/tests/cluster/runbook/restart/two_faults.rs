@@ -51,7 +51,9 @@ async fn keep_transfer_after_three_restored_machines_and_damaged_terms_on_the_fo
     (cluster.workspace).check_write(1, "transfer --receipt 1 --to 40", 0);
     let height = fetch_status(&cluster, 0)["height"].take();
     let url = cluster.get_url(OperatorId(0), &format!("/v1/blocks/{height}"));
-    wait_until("operator 0 has pruned the transfer", async || {
+    // A start, and then a request for an unsigned block, each stop pruning for one result window.
+    let delay = std::time::Duration::from_millis(2 * vidalia_types::limits::MAX_EXPIRY_MS);
+    crate::harness::wait_with_delay("operator 0 has pruned the transfer", delay, async || {
         (send_request(Method::GET, &url, "").await?.status == 410).then_some(())
     })
     .await;
