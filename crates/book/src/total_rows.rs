@@ -22,7 +22,9 @@ const SIMILARITY_DIVISOR: u128 = 5;
 /// A quantity is an ordinary load only if the book has at least this many similar ones.
 const MIN_SIMILAR_COUNT: usize = 3;
 /// Sums are improbable if similar loads would match them all in a smaller part of the books.
-const MIN_COINCIDENCE_PROBABILITY: f64 = 0.005;
+const MIN_COINCIDENCE_PROBABILITY: u128 = CERTAINTY / 200;
+/// The fixed-point value of the probability 1.
+const CERTAINTY: u128 = 1_000_000_000;
 
 /// Returns the lines of the rows that have the position and the quantity of a total. A row whose
 /// line is in the set counts as a load.
@@ -148,7 +150,7 @@ pub(crate) fn find_sum_lines(rows: &[Row<Entry>], is_complete: bool) -> BTreeSet
     let candidates = finders.map(|find_lines| find_lines(&BTreeSet::new()));
     let probabilities =
         compute_coincidence_probabilities(rows, &candidates.iter().flatten().copied().collect());
-    let is_load = |(_, probability): &(&usize, &f64)| **probability > 0.0;
+    let is_load = |(_, probability): &(&usize, &u128)| **probability > 0;
     let load_lines =
         BTreeSet::from_iter(probabilities.iter().filter(is_load).map(|(line, _)| *line));
     let mut lines = BTreeSet::from_iter(find_unique_sum_lines(rows));
@@ -156,7 +158,9 @@ pub(crate) fn find_sum_lines(rows: &[Row<Entry>], is_complete: bool) -> BTreeSet
     lines.extend(find_outer_sum_lines(rows, is_complete));
     for (find_lines, candidates) in finders.into_iter().zip(candidates) {
         // In a book with subtotals, the small ones resemble loads.
-        let probability: f64 = candidates.iter().map(|line| probabilities[line]).product();
+        let probability = (candidates.iter()).fold(CERTAINTY, |product, line| {
+            product * probabilities[line] / CERTAINTY
+        });
         if probability < MIN_COINCIDENCE_PROBABILITY {
             lines.extend(candidates);
         }
@@ -172,7 +176,7 @@ pub(crate) fn find_sum_lines(rows: &[Row<Entry>], is_complete: bool) -> BTreeSet
 fn compute_coincidence_probabilities(
     rows: &[Row<Entry>],
     candidate_lines: &BTreeSet<usize>,
-) -> BTreeMap<usize, f64> {
+) -> BTreeMap<usize, u128> {
     let convert_mass = |mass: Mass| u128::from(mass.round_up_to_grams().unwrap_or(u64::MAX));
     let loads = (rows.iter()).filter(|row| !candidate_lines.contains(&row.line));
     let mut load_grams =
@@ -187,8 +191,10 @@ fn compute_coincidence_probabilities(
             - usize::from(!candidate_lines.contains(&row.line));
         let interval_grams = 2 * convert_mass(summand.tolerance);
         match similar_count >= MIN_SIMILAR_COUNT {
-            true => (similar_count as f64 * interval_grams as f64 / grams.max(1) as f64).min(1.0),
-            false => 0.0,
+            true => {
+                (CERTAINTY * similar_count as u128 * interval_grams / grams.max(1)).min(CERTAINTY)
+            }
+            false => 0,
         }
     };
     rows.iter()

@@ -120,7 +120,12 @@ impl CheckpointPacer {
         });
         if let Some((previous, previous_ms)) = self.signed.filter(|(other, _)| *other < signed) {
             let ordered_ms = (signed.0 - previous.0).saturating_mul(PERIOD_MS);
-            self.record_checkpoint(context, now_ms, signed, (ordered_ms, now_ms - previous_ms));
+            self.record_checkpoint(
+                context,
+                now_ms,
+                signed,
+                ordered_ms.max(now_ms - previous_ms),
+            );
         }
         if self.signed.is_none_or(|(previous, _)| previous < signed) {
             self.signed = Some((signed, now_ms));
@@ -130,22 +135,19 @@ impl CheckpointPacer {
         }
     }
 
-    /// Removes the periods up to `signed`, which took `ordered_ms` to order and `signed_ms` to sign.
+    /// Removes the periods up to `signed`, which took `duration_ms` to order and to sign.
     fn record_checkpoint(
         &mut self,
         context: &Context,
         now_ms: u64,
         signed: Period,
-        (ordered_ms, signed_ms): (u64, u64),
+        duration_ms: u64,
     ) {
         let sealed_ms = (self.unsigned_periods.get(&signed)).and_then(|period| period.sealed_ms);
         let wait_ms = now_ms - sealed_ms.unwrap_or(now_ms);
         let covered = self.unsigned_periods.extract_if(..=signed, |_, _| true);
         let byte_count: u64 = covered.map(|(_, period)| period.byte_count).sum();
-        let rate = byte_count * 1_000 / ordered_ms.max(signed_ms);
-        // Without a limit, so few bytes show a stall of commits, and not what the signers can execute.
-        let has_stalled = now_ms >= self.limited_until_ms
-            && (self.signed_rates.iter()).any(|rate| 2 * byte_count * 1_000 / ordered_ms < *rate);
+        let rate = byte_count * 1_000 / duration_ms;
         self.update_latency(context, now_ms, wait_ms, rate);
         let target_ms = self.compute_target_ms(context, now_ms, Role::Leader);
         // Only a long wait lowers a lasting limit, so a leader cannot lower it by ordering less.
@@ -154,7 +156,7 @@ impl CheckpointPacer {
         (self.signed_rates).push_front(rate.max(min_rate.copied().unwrap_or(0)));
         let previous_ms = std::mem::replace(&mut self.last_wait_ms, wait_ms);
         // A growing queue shows the capacity, which earlier rates have exceeded.
-        let is_growing = wait_ms > target_ms.max(previous_ms) && !has_stalled;
+        let is_growing = wait_ms > target_ms.max(previous_ms);
         (self.signed_rates).truncate(if is_growing { 1 } else { RATE_SAMPLE_COUNT });
         let is_lasting = wait_ms > target_ms && previous_ms > target_ms / 2;
         if is_lasting || (now_ms < self.limited_until_ms && wait_ms > target_ms / 2) {

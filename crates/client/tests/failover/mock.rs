@@ -204,16 +204,20 @@ async fn sign_answer(
     (head, signature.append_to_body(&body).unwrap()).into_response()
 }
 
-async fn answer_call(operator: &Operator, uri: &Uri, body: Bytes) -> Response {
-    let Query(query) = Query::<ProofQuery>::try_from_uri(uri).unwrap();
-    operator.call_count.fetch_add(1, Ordering::Relaxed);
-    let behavior = *operator.behavior.lock();
+async fn delay_call(operator: &Operator, behavior: Behavior, body: &Bytes) {
     match behavior {
-        Behavior::Throttled => operator.simulate_upload(&body, 25_000, 4).await,
+        Behavior::Throttled => operator.simulate_upload(body, 25_000, 4).await,
         Behavior::Delayed => tokio::time::sleep(Duration::from_secs(3)).await,
         Behavior::RecentChange => tokio::time::sleep(Duration::from_millis(100)).await,
         _ => {}
     }
+}
+
+async fn answer_call(operator: &Operator, uri: &Uri, body: Bytes) -> Response {
+    let Query(query) = Query::<ProofQuery>::try_from_uri(uri).unwrap();
+    operator.call_count.fetch_add(1, Ordering::Relaxed);
+    let behavior = *operator.behavior.lock();
+    delay_call(operator, behavior, &body).await;
     if matches!(behavior, Behavior::SlowUplink) {
         let upload = operator.simulate_upload(&body, 500, 40);
         if (tokio::time::timeout(Duration::from_secs(10), upload).await).is_err() {

@@ -9,15 +9,19 @@
 use std::collections::VecDeque;
 
 use super::Lanes;
-use crate::{Progress, context::Context, peers::Peers};
+use crate::{context::Context, peers::Peers};
 
 /// The estimate is at least the ordering rate divided by this.
 const MIN_RATE_DIVISOR: u64 = 100;
 /// Without a queue the estimate grows by the first fraction in each round interval, and by the
 /// second after a leader timeout: the queue may have been a stall under a light load.
 const INCREASE_DIVISORS: (u64, u64) = (16, 4);
-/// The part of the committed rate that shortens a standing queue, despite the headroom of the limits.
-const DRAIN_PERCENT: u64 = 70;
+/// The estimate behind a standing queue, in percent of the committed rate. With the headroom of the limits,
+/// the quotas of a quorum then hold 1.8 s of that rate, which is as long as a faulty leader can keep a batch
+/// uncommitted. With less, its delay and one false report would lower the rate in every measurement.
+const QUEUE_RATE_PERCENT: u64 = 110;
+/// The part of a round's time that a limited window follows.
+const LIMITED_ROUND_PERCENT: u64 = 70;
 /// Rounds in which a batch commits without a queue: for its reports, its proposal and two votes.
 const COMMIT_ROUNDS: u64 = 4;
 /// Commits have stalled after this many rounds without one.
@@ -87,22 +91,19 @@ impl Capacity {
         self.bytes_per_second < context.limits.bytes_per_second
     }
 
-    /// Returns whether honest lanes wait long for their proposal, and a member that votes is behind or
-    /// checkpoints limit the rate. A quorum of reports may include members that neither vote nor sign.
+    /// Returns whether honest lanes wait long for their proposal, and a member that votes is behind. A
+    /// quorum of reports would not show that, because it may include members that do not vote.
     fn has_quorum_queue(
         &self,
         context: &Context,
         now_ms: u64,
         (lanes, peers): (&Lanes, &Peers),
-        is_paced: bool,
     ) -> bool {
         let timing = &context.timing;
-        let is_behind = |progress: &Progress| {
-            u64::from(progress.work_delay_ms) >= timing.max_verification_delay_ms
-        };
         lanes.honest_age_ms > timing.max_proposal_wait_ms + COMMIT_ROUNDS * self.block_interval_ms
-            && (is_paced
-                || (peers.iterate_voters(timing, now_ms)).any(|(_, progress)| is_behind(progress)))
+            && (peers.iterate_voters(timing, now_ms)).any(|(_, progress)| {
+                u64::from(progress.work_delay_ms) >= timing.max_verification_delay_ms
+            })
     }
 
     /// Returns the bytes that were processed and committed in a second of the recent active time.
@@ -128,14 +129,13 @@ impl Capacity {
     }
 
     /// Updates the estimate and `context.limits`, once in a round interval. It is a measured rate while
-    /// a queue stands, and grows otherwise. `has_own_queue` says whether verification or execution is
-    /// behind, and `is_paced` whether checkpoints limit the rate.
+    /// a queue stands, and grows otherwise. `has_own_queue` says whether verification or execution is behind.
     pub fn update_estimate(
         &mut self,
         context: &mut Context,
         now_ms: u64,
         (lanes, peers): (&Lanes, &Peers),
-        (has_own_queue, is_paced): (bool, bool),
+        has_own_queue: bool,
     ) {
         let timing = &context.timing;
         let is_standing = |start_ms: Option<u64>| {
@@ -152,7 +152,7 @@ impl Capacity {
         if is_committing || self.is_saturated {
             self.record_sample(context, elapsed_ms, lanes);
         }
-        let has_quorum_queue = self.has_quorum_queue(context, now_ms, (lanes, peers), is_paced);
+        let has_quorum_queue = self.has_quorum_queue(context, now_ms, (lanes, peers));
         self.quorum_queue_start_ms = (has_quorum_queue && is_committing)
             .then(|| self.quorum_queue_start_ms.unwrap_or(now_ms));
         let (processed_rate, committed_rate) = self.compute_rates();
@@ -162,7 +162,7 @@ impl Capacity {
             processed_rate
         } else if is_standing(self.quorum_queue_start_ms) {
             self.limited_ms = now_ms;
-            committed_rate * DRAIN_PERCENT / 100
+            committed_rate * QUEUE_RATE_PERCENT / 100
         } else if has_quorum_queue {
             rate
         } else if now_ms < self.limited_ms + timing.timeout_ms {
@@ -174,7 +174,7 @@ impl Capacity {
         self.bytes_per_second = rate.clamp(max_rate.div_ceil(MIN_RATE_DIVISOR), max_rate);
         // A queue lengthens the rounds, and a window for all of their time would keep it.
         let percent = if self.is_limited(context) {
-            DRAIN_PERCENT
+            LIMITED_ROUND_PERCENT
         } else {
             100
         };

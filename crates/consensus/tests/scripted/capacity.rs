@@ -104,13 +104,13 @@ fn keep_the_limits_while_members_are_silent_and_none_is_saturated() {
 
 /// The committed rate stays at 10,000 transfers a second while the batches of two lanes wait.
 #[test]
-fn admit_most_of_the_committed_rate_however_long_batches_wait_for_a_slow_voter() {
+fn admit_more_than_the_committed_rate_however_long_batches_wait_for_a_slow_voter() {
     let mut registry = LoadedRegistry::start();
     registry.deliver_unordered_batches();
     assert_eq!(registry.run_rounds(15, &[0, 1, 2], &[]), FULL_BACKLOG);
     for round_count in [5, 60] {
         let actual = registry.run_rounds(round_count, &[0, 1, 2], &[2]);
-        assert_measured_backlog(actual * 100 / 70);
+        assert_measured_backlog(actual * 100 / 110);
     }
     assert_eq!(registry.run_rounds(22, &[0, 1, 2], &[]), FULL_BACKLOG);
 }
@@ -121,7 +121,7 @@ fn measure_no_capacity_while_commits_have_stalled() {
     registry.deliver_unordered_batches();
     registry.harness.advance_time(1_500);
     let actual = registry.run_rounds(6, &[0, 1, 2], &[2]);
-    let expected = MEASURED_BACKLOG * 55 / 100..=MEASURED_BACKLOG * 70 / 100;
+    let expected = MEASURED_BACKLOG * 85 / 100..=MEASURED_BACKLOG * 110 / 100;
     assert!(
         expected.contains(&actual),
         "{actual} bytes, expected {expected:?}"

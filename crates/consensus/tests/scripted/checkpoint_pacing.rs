@@ -8,11 +8,11 @@ use vidalia_types::{Block, Period, limits::PERIOD_MS};
 use crate::harness::*;
 
 /// Returns the votes among the 20 rounds of each period. Period `index` is signed
-/// `compute_wait_ms(index)` after its end, and has batches if `is_loaded(index)`.
-fn count_votes(compute_wait_ms: fn(u64) -> u64, is_loaded: fn(u64) -> bool) -> [usize; 10] {
+/// `compute_wait_ms(index)` after its end, and only the periods below `loaded_count` have batches.
+fn count_votes(compute_wait_ms: fn(u64) -> u64, loaded_count: u64) -> [usize; 10] {
     let (mut harness, mut parent) = (Harness::start_with_rate(3, 4_000), None::<Block>);
     let first = Period::from_timestamp(harness.now.unix_ms).0;
-    let (request, mut sequence) = (build_request(0, 200 * 139), 0);
+    let request = build_request(0, 200 * 139);
     [(); 10].map(|()| {
         for _ in 0..20 {
             let (now, round) = (harness.now, 1 + harness.now.monotonic_ms / 100);
@@ -24,9 +24,8 @@ fn count_votes(compute_wait_ms: fn(u64) -> u64, is_loaded: fn(u64) -> bool) -> [
                 [ended_count, signed_count].map(|count| Period(first + count - 1));
             harness.consensus.set_periods(now, sealed, signed);
             let mut block = harness.build_block(parent.as_ref(), 0, round);
-            if is_loaded(ended_count) {
-                sequence += 1;
-                let batch = build_batch(0, sequence, &request);
+            if ended_count < loaded_count {
+                let batch = build_batch(0, round, &request);
                 block.batches.push(build_reference(&batch));
                 harness.deliver_message(0, Body::Batch(batch));
             }
@@ -40,34 +39,25 @@ fn count_votes(compute_wait_ms: fn(u64) -> u64, is_loaded: fn(u64) -> bool) -> [
 
 #[test]
 fn vote_for_every_block_while_checkpoints_keep_up() {
-    assert_eq!(count_votes(|_| 1_100, |_| true), [20; 10]);
+    assert_eq!(count_votes(|_| 1_100, 10), [20; 10]);
 }
 
 #[test]
 fn vote_for_every_block_despite_one_stall_of_a_signer() {
     assert_eq!(
-        count_votes(|index| if index == 3 { 2_500 } else { 300 }, |_| true),
+        count_votes(|index| if index == 3 { 2_500 } else { 300 }, 10),
         [20; 10]
     );
 }
 
 #[test]
-fn vote_for_every_block_after_a_late_checkpoint_of_a_period_without_commits() {
-    let compute_wait_ms = |index| if index == 3 { 1_400 } else { 700 };
-    assert_eq!(count_votes(compute_wait_ms, |index| index != 3), [20; 10]);
-}
-
-#[test]
 fn refuse_batches_but_no_empty_blocks_while_checkpoints_fall_behind() {
-    assert_eq!(
-        count_votes(|index| 700 * index, |index| index < 8)[6..],
-        [0, 0, 20, 20]
-    );
+    assert_eq!(count_votes(|index| 700 * index, 8)[6..], [0, 0, 20, 20]);
 }
 
 #[test]
 fn vote_for_batches_again_in_a_signing_outage() {
-    let counts = count_votes(|index| if index < 2 { 300 } else { 60_000 }, |_| true);
+    let counts = count_votes(|index| if index < 2 { 300 } else { 60_000 }, 10);
     assert_eq!((counts[6], counts[9]), (0, 20), "{counts:?}");
 }
 

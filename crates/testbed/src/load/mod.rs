@@ -71,6 +71,14 @@ pub struct LoadStart {
     pub duration_ms: u32,
 }
 
+fn list_fault_intervals(plan: &FaultPlan) -> Vec<(u64, Option<u64>)> {
+    Vec::from_iter(
+        plan.faults
+            .iter()
+            .map(|fault| (fault.at_ms, fault.until_ms)),
+    )
+}
+
 /// Runs a load and checks its history. Calls `handle_start` shortly before the load starts, and
 /// waits for the future that it returns before the final state is audited.
 pub async fn run_load<F: Future<Output = ()>>(
@@ -131,9 +139,7 @@ pub async fn run_load<F: Future<Output = ()>>(
         block_reads: &block_reads,
         history: &history,
         exempt_intervals_ms: &plan.latency_exempt_intervals_ms,
-        fault_intervals_ms: (plan.faults.iter())
-            .map(|fault| (fault.at_ms, fault.until_ms))
-            .collect(),
+        fault_intervals_ms: list_fault_intervals(plan),
         timeout_ms: options.timeout_ms,
     };
     let report = block_in_place(|| Report {
