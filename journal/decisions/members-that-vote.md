@@ -14,13 +14,16 @@ verified, and completed a quorum with spare capacity. So the aim was to treat a 
 | Voters | A member counts as a voter for 400 ms of certificates after it was in one. The leader also counts late votes, so with an honest leader all honest members count, and liars change nothing. |
 | The leader waits for a quorum of voters | It orders a batch that they do not report only three rounds and 200 ms before the omission rule would end its view. It reads that time from its own monitor, and the rule itself is unchanged. |
 | Shorter waits for unreported batches | Their limit aims at 200 ms, not 400. The old aim alone broke the obligation of a commit in every 300 ms. |
-| The capacity follows a standing queue | It falls while `f + 1` lanes have a batch older than 400 ms and four rounds, blocks commit, and a voter reports a delay. It is then 70% of the committed rate, which the headroom makes 1.75 s of it. Reports alone lower nothing any more. |
+| The capacity follows a standing queue | It falls while `f + 1` lanes have a batch older than 400 ms and four rounds, blocks commit, and a voter reports a delay. It is then 110% of the committed rate; see below. Reports alone lower nothing any more. |
 | A stall measures nothing | Rates count only time in which blocks commit or the own work waits. On 100 machines the estimate from a stall had probably left 60% of the capacity unused for six seconds. |
-| The same for checkpoints | A late checkpoint of a period with under half of the recent bytes no longer sets the rate of the pacer, which then grew from a third of the load by 45% a period. A limiting pacer also no longer counts as own saturation at every operator; it is a reason for a standing queue. |
 | Shedding by a decaying peak | The longer of the delays of verification and execution, at most 1.5 s, with a half-life of 1.5 s. An operator sheds from 210 ms on, if `1.5 f` peers report under half of its delay. |
 | A vote's batches come first | No other verification job starts while one of them runs. |
 | Batches at most every 240 ms under load | Each then carries the report that would otherwise follow alone after 250 ms. |
 | [A repeated vote is not written again](../bugs/consensus/repeated-vote-is-written-again.md) | |
+
+**Why 110%.** The first form had 70%, and most figures here are of it. A model that tested the change noted how close that window was to the omission deadline. By calculation, a faulty leader can keep every batch
+uncommitted for 1.75 s, and the quotas of a quorum held only 1.2 s of the rate. With one false report, each measurement would then lower the rate by a third. No fault of the testbed does that, so it was not reproduced.
+With 110% they hold 1.8 s. Nobody can tell that leader from a slow voter, so an admitted write must be allowed to wait that long, plus its backlog and its signature.
 
 **When most machines are saturated**, the slowest needed one sets the commit rate, so only it has a long queue. It sheds, and the others keep their clients. If all are equally behind, none sheds.
 
@@ -59,6 +62,7 @@ The simulated scenarios, whose slow machines freeze for up to 500 ms, showed no 
 | Readiness from the signers of recent certificates, for everyone | Rejected on paper. A faulty leader picks the signers, so liars could postpone every omission deadline. |
 | Excusing an omission while a voter reports a delay | Rejected on paper: a false report would raise a deadline. |
 | No limit from a standing queue | On 100 machines its only run took 10.8 s at p99. |
+| No rate from a stalled period in the checkpoint pacer, and no own saturation while it limits (5c52241b) | Scenario 901946 took 15.6 and 29.0 s on 100 machines, against 6.0 to 13.6 s without, although the hosts took more in those runs. The slow start after a stall, which we had attributed to the pacer, stayed. |
 | Slack for a successor before the next commit | With syncs of 200 ms, 18 leaders fell in eight seeds instead of 21, and the median latency doubled. |
 | 330 ms instead of 200 to open a view | 32 leaders instead of 21. |
 | Shedding for slow writes | 22 leaders instead of 21, and the same latency. |

@@ -17,7 +17,7 @@ The faulty members' reports completed a quorum with spare capacity, so nothing w
 ## Test
 
 `keep_the_rate_and_refuse_the_excess_while_a_quorum_needs_slow_voters`; the same case took 8.9 s from the batch before the fix. Also `wait_for_the_report_of_a_needed_voter_until_the_omission_is_almost_overdue`,
-`admit_most_of_the_committed_rate_however_long_batches_wait_for_a_slow_voter` and `measure_no_capacity_while_commits_have_stalled`.
+`admit_more_than_the_committed_rate_however_long_batches_wait_for_a_slow_voter` and `measure_no_capacity_while_commits_have_stalled`.
 
 ## Cost
 
