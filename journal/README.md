@@ -155,6 +155,7 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [Resharing on real processes under load](measurements/resharing-under-load.md)
 - [Each patch of the detection of restores caused another fork or halt](measurements/restore-life-cycle-table.md)
 - [Copied secrets could be confirmed below a signed block](measurements/restore-rules-model-check.md)
+- [Slow operators on one machine](measurements/slow-operators-on-one-machine.md)
 - [The slowest requests with 33 faulty operators](measurements/slowest-requests.md)
 - [Three reports from checks of clients' records](measurements/traces-of-record-checks.md)
 - [Upgrades to 0.3.0, by the changelog's steps](measurements/upgrades-to-0.3.0.md)
