@@ -80,3 +80,87 @@ In 901946 the slowest also served 3 MB/s of rebuilds, against 11 on the median m
 5. **Without starvation, 264707 mostly waits.** Rounds take 237 ms: 90 on the last voter's links, 74 in its wait for batches, and 66 until its vote. Owners pace their batches and the leader holds them by the round, so the stages add up to seven rounds.
 
 Cost: 83 core-hours.
+
+## After the changes
+
+**The changes do not halve the p99 of 901946, and no reference run holds 2 s.** In three alternating pairs, 9be6c682 took 12.3, 13.6 and 6.0 s, and ef1f0b38 9.5, 17.1 and 18.2 s.
+The medians differ by 28%, which is less than the runs of one build do. The new reference seeds took 20 s and 10.6 s. Every reference run replaced an honest leader.
+
+The method is the same, without the profiler. Each letter is one set of machines: B has 2 cores each, and A and C have 3. Rows are in the order of the runs, and times are the worst driver's in ms.
+A period is late above 3 s of lag. Steal is the mean over the load, in cores, of the honest machine with the most; it omits the loops of a starved run.
+A request with an unknown outcome has timed out, so the percentiles of runs with many of them are lower bounds. No run had an unexpected outcome, or a violation other than late periods.
+
+| Run | Build | Block proof, p50; p99; p99.9; maximum | Acknowledgment p99 | Maximum lag (late periods) | Unknown | Honest leaders replaced | Greatest steal |
+|---|---|---|---|---|---|---|---|
+| A: 264707, starved, variant 1 | prototype | 18,027; **36,715**; 51,204; 55,257 | 36,080 | 5,985 (3) | 464,478 | 6 | 1.10 |
+| A: 264707, starved, variant 2 | prototype | 3,460; **10,799**; 18,540; 25,707 | 10,271 | 2,496 (0) | 0 | 4 | 0.70 |
+| A: 264707, starved, variant 3 | prototype | 1,270; **3,523**; 4,645; 7,293 | 3,395 | 1,173 (0) | 0 | 0 | 0.71 |
+| B: 901946 | 9be6c682 | 4,863; **12,310**; 20,304; 27,456 | 12,327 | 2,908 (0) | 1,065 | 1 | 0.90 |
+| B: 901946 | ef1f0b38 | 3,624; **9,505**; 14,390; 18,238 | 9,324 | 2,899 (0) | 0 | 2 | 0.85 |
+| B: 901946 | 9be6c682 | 5,422; **13,569**; 19,931; 31,246 | 12,750 | 3,291 (1) | 12 | 2 | 1.11 |
+| B: 901946 | ef1f0b38 | 5,284; **17,132**; 30,763; 38,936 | 16,931 | 3,464 (2) | 214 | 6 | 0.92 |
+| B: 901946 | 9be6c682 | 2,372; **5,969**; 7,797; 11,100 | 5,881 | 3,055 (1) | 0 | 1 | 0.73 |
+| B: 901946 | ef1f0b38 | 4,359; **18,207**; 24,900; 28,568 | 18,427 | 2,893 (0) | 10,161 | 2 | 0.97 |
+| B: 901946 | 5c52241b | 6,622; **15,630**; 25,690; 32,787 | 15,743 | 2,486 (0) | 1,009 | 2 | 0.84 |
+| B: 901946 | ef1f0b38 | 7,770; **21,005**; 34,172; 42,743 | 25,595 | 3,632 (1) | 64,262 | 6 | 1.05 |
+| B: 901946 | 5c52241b | 7,071; **29,027**; 39,143; 50,625 | 29,913 | 4,639 (1) | 162,697 | 3 | 1.05 |
+| B: 901946 | ef1f0b38 | 4,528; **15,348**; 24,230; 31,903 | 15,328 | 4,537 (2) | 0 | 2 | 0.87 |
+| B: 901946 | 5c52241b | 6,130; **20,357**; 33,730; 38,511 | 22,551 | 2,086 (0) | 889,088 | 6 | 0.99 |
+| B: 390569 | 9be6c682 | 4,956; **20,000**; 27,050; 33,647 | 23,428 | 2,481 (0) | 230,270 | 6 | 0.98 |
+| B: 818076 | 9be6c682 | 3,106; **10,600**; 15,837; 18,591 | 10,221 | 2,895 (0) | 0 | 2 | 0.64 |
+
+- **The prototype** preceded 9be6c682, had switches, and lacked its rule that orders batches just before their omission is overdue. No baseline ran on those machines.
+  Variant 1 has a wait target of 400 ms for unreported batches, and batches at most 200 ms apart. It was the first run after the disks were capped: syncs stalled for up to 3.9 s on needed machines, and almost nothing committed from second 5 to 14.
+  Variant 2 is the same without the limit from a standing queue; two of its leaders were replaced for `OrderBatches`. Variant 3 has a wait target of 200 ms, batches at most 240 ms apart, and a window that follows the rounds.
+- **5c52241b is a failed attempt**, and was reverted. It took no checkpoint rate from a stalled period, and did not count pacing as the operator's own saturation. It took 15.6, 29.0 and 20.4 s, against 21.0 and 15.3 s of ef1f0b38 in between.
+  We aborted its run of 390569 without a result, when we decided to revert it.
+
+### Where the time goes now
+
+From second 4 to 30, for honest operators, in the first run of each build. Times are ms, as p50; p99. The column "before" is from above, on other machines.
+
+| | Limit | 901946, before | 901946, ef1f0b38 | 901946, 9be6c682 | Starved, before |
+|---|---|---|---|---|---|
+| Submission to own batch sent | 0 | 121; 1,245 | 136; 2,052 | 163; 1,379 | 199; 1,350 |
+| To the proposal | 12 | 758; 2,942 | 854; 2,774 | 688; 3,098 | 1,469; 3,371 |
+| To its certificate | 40 | 104; 546 | 113; 749 | 135; 436 | 372; 1,625 |
+| To the commit at the leader | 40 | 104; 409 | 113; 449 | 134; 332 | 330; 1,287 |
+| To the first block signature | 40 | 217; 994 | 220; 750 | 270; 674 | 538; 1,590 |
+| To the signature at the owner | 12 | 16; 76 | 17; 64 | 16; 67 | 26; 88 |
+| At the operator in all | 144 | 1,428; 4,376 | 1,589; 3,864 | 1,515; 4,252 | 3,173; 4,933 |
+| **Submit to block proof**, whole run | 192 | 2,901; 8,810 | 3,624; 9,505 | 4,863; 12,310 | 3,069; 10,532 |
+| A vote is sent: half; 90%; the last (p50) |  | 28; 64; 114 | 30; 94; 264 | 38; 108; 186 | 48; 90; 285 |
+| A share is sent: half; 90%; the last (p50) |  | 291; 401; 433 | 314; 430; 446 | 374; 478; 524 | 868; 997; 1,259 |
+
+What the machines did, in cores: the median machine; the one whose votes ended the most round time.
+
+| | 901946, before | 901946, ef1f0b38 | 901946, 9be6c682 | Starved, before |
+|---|---|---|---|---|
+| Computing in the operator | 0.91; 0.95 | 0.86; 0.73 | 0.93; 0.78 | 0.85; 0.64 |
+| of which verification | 0.30; 0.20 | 0.30; 0.24 | 0.31; 0.17 | 0.29; 0.31 |
+| execution | 0.16; 0.31 | 0.15; 0.12 | 0.17; 0.29 | 0.12; 0.14 |
+| The rest of the busy time: the tunnel, and any loops | 0.51; 0.55 | 0.47; 0.43 | 0.43; 0.26 | 0.83; 1.90 |
+| Waiting for the disk | 0.01; 0.00 | 0.01; 0.01 | 0.01; 0.00 | 0.00; 0.00 |
+| Taken by the host | 0.14; 0.40 | 0.12; 0.02 | 0.15; 0.85 | 0.17; 0.20 |
+| Idle | 0.39; 0.09 | 0.48; 0.80 | 0.41; 0.10 | 1.09; 0.26 |
+| Requests a second from its own clients | 933; 9.73 | 928; 1,078 | 1,027; 0 | 1,123; 19 |
+
+### Why the last machines were last
+
+In 901946, the hosts took 0.6 to 1.1 of the 2 cores from the slowest honest machines, in every run and mostly from the same ones. With 9be6c682 the slowest had no clients, served a fifth of the median's rebuilds, and was idle for 0.1 cores.
+It had no more work than the others, and needed 0.29 cores for the execution that took the median machine 0.17. The rest went to verification, the core and the packets of all lanes.
+
+### What stands in the way
+
+1. **The slowest needed machine barely executes the offered rate.** The scenario offers 30,000 transfers a second, and 45,000 in bursts. From second 30 of 901946, the equivocating operators vote but send invalid shares, so each checkpoint needs every honest machine.
+   In the first run of 9be6c682, the slowest then executed 26,000 a second on average with under 0.1 idle cores, and stayed up to 90,000 requests behind. A backlog cannot drain at that rate.
+2. **The onset creates a backlog of 5 s, with either build.** From second 4 to 12, the traced runs executed 3,500 to 21,000 requests a second with the changes, and 2,200 to 25,000 without.
+   The median machine had 0.5 to 1.1 idle cores. With 9be6c682, most of those rounds ended with the vote of one of three saturated machines. Requests that were due from second 10 to 16 took 12 to 15 s at p99 with all three builds, so the onset alone misses the target.
+3. **A machine that is not needed falls behind, and is then needed.** While the rebuilt operators signed, the others drained the backlog at up to 60,000 a second, and the slowest fell 240,000 requests behind in one run of 5c52241b, and 320,000 in another and in one of ef1f0b38.
+   In those two, the registry executed under 15,000 a second in most periods from second 34 until that machine had caught up, 14 to 18 s later. Each replaced four honest leaders for `OrderBatches` meanwhile.
+4. **The ordering rate oscillates under late checkpoints.** In the first run of 9be6c682, it fell three times from over 30,000 a second to between 5,000 and 18,000, each time after a lag of 1.7 s or more, with rounds of 92 ms and an idle core on the median machine.
+   In that of 5c52241b, a leader proposed empty blocks for 2 s and almost empty ones for 2 s more, and its successor ordered 50 to 100 batches a block within 0.5 s. We attribute both to the checkpoint pacer, whose limit is not traced.
+5. **Faulty lanes on slow machines cost honest leaders.** Scenario 390569 kept the offered rate until second 30. With 33 faulty lanes, invalid votes and invalid shares, it then committed 1 to 4 blocks and about 17,000 requests a second,
+   and six honest leaders were replaced for `OrderBatches`. That run has no stage trace.
+
+Cost: 59 core-hours on A, and 151 on B.
