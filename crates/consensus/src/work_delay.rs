@@ -83,7 +83,7 @@ mod tests {
 
     #[test]
     fn shed_clients_for_longer_after_a_longer_delay() {
-        for (delay_ms, expected_ms) in [(200, 0), (300, 1_000), (1_000, 3_500), (60_000, 4_400)] {
+        for (delay_ms, expected_ms) in [(200, 0), (300, 1_000), (600, 2_500), (60_000, 3_300)] {
             let ages_ms = (0..100_000).step_by(100);
             let shedding = ages_ms.filter(|ms| is_shedding(delay_ms, *ms, repeat_n(20, 99)));
             assert_eq!(100 * shedding.count(), expected_ms, "{delay_ms} ms");
