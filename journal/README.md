@@ -685,7 +685,9 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 
 - [Tests of call counts failed when the machine stalled](bugs/tests/call-counts-under-stalls.md)
 - [Four simulator tests passed only with their seeds](bugs/tests/load-tests-depend-on-their-seeds.md)
+- [Three tests failed by chance on a busy machine](bugs/tests/page-result-read-in-parts.md)
 - [A simulated flood forked its own lane by accident](bugs/tests/simulated-flood-forks-its-lane.md)
+- [A simulated process generated a key of the founding again](bugs/tests/simulated-process-repeats-a-key.md)
 - [A simulated read never learned of the next committee](bugs/tests/simulated-read-keeps-replaced-operators.md)
 - [The operators of `stale_block` sometimes told no lie](bugs/tests/stale-block-liar-did-not-lie.md)
 - [A test opened two proposals of one operator within a second](bugs/tests/test-exceeds-proposal-rate.md)

@@ -16,7 +16,7 @@ verified, and completed a quorum with spare capacity. So the aim was to treat a 
 | Shorter waits for unreported batches | Their limit aims at 200 ms, not 400. The old aim alone broke the obligation of a commit in every 300 ms. |
 | The capacity follows a standing queue | It falls while `f + 1` lanes have a batch older than 400 ms and four rounds, blocks commit, and a voter reports a delay. It is then 110% of the committed rate; see below. Reports alone lower nothing any more. |
 | A stall measures nothing | Rates count only time in which blocks commit or the own work waits. On 100 machines the estimate from a stall had probably left 60% of the capacity unused for six seconds. |
-| Shedding by a decaying peak | The longer of the delays of verification and execution, at most 1.5 s, with a half-life of 1.5 s. An operator sheds from 210 ms on, if `1.5 f` peers report under half of its delay. |
+| Shedding by a decaying peak | The longer of the delays of verification and execution, at most 0.9 s (1.5 s in all measurements), with a half-life of 1.5 s. An operator sheds from 210 ms on, if `1.5 f` peers report under half of its delay. |
 | A vote's batches come first | No other verification job starts while one of them runs. |
 | Batches at most every 240 ms under load | Each then carries the report that would otherwise follow alone after 250 ms. |
 | [A repeated vote is not written again](../bugs/consensus/repeated-vote-is-written-again.md) | |
@@ -62,7 +62,7 @@ The simulated scenarios, whose slow machines freeze for up to 500 ms, showed no 
 | Readiness from the signers of recent certificates, for everyone | Rejected on paper. A faulty leader picks the signers, so liars could postpone every omission deadline. |
 | Excusing an omission while a voter reports a delay | Rejected on paper: a false report would raise a deadline. |
 | No limit from a standing queue | On 100 machines its only run took 10.8 s at p99. |
-| No rate from a stalled period in the checkpoint pacer, and no own saturation while it limits (5c52241b) | Scenario 901946 took 15.6 and 29.0 s on 100 machines, against 6.0 to 13.6 s without, although the hosts took more in those runs. The slow start after a stall, which we had attributed to the pacer, stayed. |
+| No rate from a stalled period in the checkpoint pacer, and no own saturation while it limits (5c52241b) | Scenario 901946 took 15.6 and 29.0 s on 100 machines, against 6.0 to 13.6 s without, although the hosts took more in those runs, so they show only that it did not help. The slow start after a stall, which we had attributed to the pacer, stayed. |
 | Slack for a successor before the next commit | With syncs of 200 ms, 18 leaders fell in eight seeds instead of 21, and the median latency doubled. |
 | 330 ms instead of 200 to open a view | 32 leaders instead of 21. |
 | Shedding for slow writes | 22 leaders instead of 21, and the same latency. |

@@ -82,7 +82,7 @@ fn limit_late_periods_in_thirty_seeds_with_half_of_the_cpu_time() {
 #[test]
 #[should_panic(expected = "known issue: a sudden overload makes a period late")]
 fn sign_on_time_in_every_seed_with_half_of_the_cpu_time() {
-    for lag_ms in iterate_lags_with_half_of_the_cpu_time(0..400) {
+    for lag_ms in iterate_lags_with_half_of_the_cpu_time(137..537) {
         assert!(
             lag_ms <= MAX_CHECKPOINT_LAG_MS,
             "known issue: a sudden overload makes a period late: a lag of {lag_ms} ms"

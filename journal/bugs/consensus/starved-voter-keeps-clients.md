@@ -20,5 +20,5 @@ Only a delay of execution started the shedding, but execution has priority over 
 
 ## Cost
 
-After a long delay, such as a catch-up, an operator refuses clients for up to 4.4 s instead of 0.5 s, if enough peers have spare time. With `f` silent members, the slowest `f / 2` can shed, not `f`; false reports of spare time let up to `1.5 f` slow members shed.
-An operator that paused for 0.8 s in every 6 s refused 46% of proof calls instead of 16%.
+After a long delay, such as a catch-up, an operator refuses clients for up to 3.3 s instead of 0.5 s, if enough peers have spare time. With `f` silent members, the slowest `f / 2` can shed, not `f`; false reports of spare time let up to `1.5 f` slow members shed.
+An operator that paused for 0.8 s in every 6 s refused 46% of proof calls instead of 16%, in the first form, which shed for up to 4.4 s.

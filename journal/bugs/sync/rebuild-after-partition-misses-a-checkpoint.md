@@ -7,4 +7,4 @@ The first period whose deadline was over 10 s after the partition had ended befo
 
 **Open.** Why the offer took so long was not analyzed, and no fix was tried. The trace differs in release 0.3.0, so it is unknown whether that release has the case.
 
-**Test.** `hold_each_checkpoint_on_time_after_a_rebuild_that_follows_a_partition` is expected to fail.
+**Test.** None. Changes of flow control altered the trace of that seed, and 20,000 further seeds did not show the case. Nothing suggests that they fixed it.

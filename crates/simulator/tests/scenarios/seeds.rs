@@ -1,6 +1,6 @@
 //! Generated scenarios.
 
-use vidalia_simulator::{Property, Scenario, Setup, run_scenario, run_schedule};
+use vidalia_simulator::{Scenario, Setup, run_scenario, run_schedule};
 
 #[test]
 fn keep_every_promise_in_the_fixed_seeds() {
@@ -14,16 +14,6 @@ fn keep_every_promise_in_the_fixed_seeds() {
         1_077, 26_860, 42_015, 20_010_204, 20_014_415, 50_015_352, 60_008_126,
     ]) {
         run_scenario(&Scenario::generate(seed, None)).unwrap_or_else(|error| panic!("{error}"));
-    }
-}
-
-/// Any change of the order of events moves this case, of about 1 seed in 20,000, to another seed.
-#[test]
-#[should_panic(expected = "known issue: a rebuild after a partition misses a checkpoint")]
-fn hold_each_checkpoint_on_time_after_a_rebuild_that_follows_a_partition() {
-    if let Err(error) = run_scenario(&Scenario::generate(73_002_517, None)) {
-        assert_eq!(error.violation.property, Property::Promise5, "{error}");
-        panic!("known issue: a rebuild after a partition misses a checkpoint: {error}");
     }
 }
 

@@ -224,7 +224,7 @@ fn replace_newcomers_that_are_lost_after_the_switch_is_ready() {
 #[test]
 fn commit_no_final_block_above_the_cancellation_of_its_switch() -> Result<(), Violation> {
     let mut outcomes = std::collections::BTreeSet::new();
-    for block_count in 0..6 {
+    for block_count in 0..9 {
         let scenario = build_idle_scenario(0, MEMBER_COUNT);
         let mut cluster = Cluster::open_with(&scenario, |genesis| {
             genesis.parameters.switch_deadline_ms = 6_000;

@@ -221,7 +221,8 @@ fn report_unknown_height_for_a_log_that_the_witness_has_never_seen() -> Result<(
 
 #[test]
 fn replace_stopped_member_although_another_has_lost_its_key() -> Result<(), Violation> {
-    let (scenario, [restored, stopped]) = (build_idle_scenario(0, 4), RESTORED);
+    // Seed 0 is also that of the founding, so a process would generate the key in `image` again.
+    let (scenario, [restored, stopped]) = (build_idle_scenario(1, 4), RESTORED);
     let mut cluster = Cluster::open(&scenario)?;
     cluster.run_for(3_000)?;
     let image = cluster.get_disks(restored).copy_files();
