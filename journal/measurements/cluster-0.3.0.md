@@ -86,6 +86,8 @@ Its first attempt sent nothing, because our script passed an option that it lack
 
 ## What is left
 
+The best published p99 that tolerates a third is Raptr's 0.91 s, for ordering alone on 48 vCPUs a machine.
+
 The misses with faults that we examined have one cause: with 33 faulty members, no honest machine can be left out, and the slowest has no reserve. CPU savings of a tenth did not change that. Untried:
 
 - An operator that is short of CPU time sheds all its clients at once; they cause [about 40% of its load](../decisions/starved-operators.md).
