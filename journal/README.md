@@ -666,6 +666,7 @@ and `bugs` each defect with its cause and fix. `scripts/check-docs --update-inde
 - [Newcomers skipped blocks after they had reported ready](bugs/sync/history-gap-after-ready-report.md)
 - [A removed operator that cannot dial hands over no history](bugs/sync/inbound-only-holder-never-hands-over.md)
 - [Interleaved damage stopped the backfill, and contiguous damage slowed it](bugs/sync/interleaved-damage-stops-backfill.md)
+- [A newcomer caught up too slowly from an old snapshot](bugs/sync/newcomer-catches-up-from-an-old-snapshot.md)
 - [Peers of the previous release send large pages to a paced backfill](bugs/sync/old-peers-overfill-paced-backfill.md)
 - [One corruption caused two rebuilds](bugs/sync/one-corruption-two-rebuilds.md)
 - [Blocks from a peer end the retry of a replay](bugs/sync/peer-blocks-end-replay-retry.md)

@@ -55,6 +55,12 @@ which was 246 ms in the next run; that is one run each. The product has a window
 
 The simulated scenarios, whose slow machines freeze for up to 500 ms, showed no gain: over ten seeds with 16 operators, the p99 was 4.2 s before, 3.6 s with shedding, and 4.0 to 4.9 s in four later variants.
 
+## On 100 machines
+
+**[The alternating series](../measurements/needed-slow-operators-on-100-machines.md) show no gain at p99, and do not exclude a loss.** With four starved machines, scenario 264707 took 7.3, 12.7 and 6.8 s, against 20.8, 3.3 and 2.8 s of release 0.3.0.
+In both traced runs, the tail began with a row of successors that missed `ClosePeriod` after the first faulty leader. One leader of the new build also fell for `OrderBatches`, although it follows its own monitor.
+It may have been held back by the limit on unreported bytes, whose lower aim is part of this change; that was not checked. The gains that we can show are those on seven processes and in the simulator.
+
 ## Not adopted
 
 | Option | Why |

@@ -1,6 +1,6 @@
 //! Generated scenarios.
 
-use vidalia_simulator::{Scenario, Setup, run_scenario, run_schedule};
+use vidalia_simulator::{Property, Scenario, Setup, run_scenario, run_schedule};
 
 #[test]
 fn keep_every_promise_in_the_fixed_seeds() {
@@ -14,6 +14,16 @@ fn keep_every_promise_in_the_fixed_seeds() {
         1_077, 26_860, 42_015, 20_010_204, 20_014_415, 50_015_352, 60_008_126,
     ]) {
         run_scenario(&Scenario::generate(seed, None)).unwrap_or_else(|error| panic!("{error}"));
+    }
+}
+
+/// Any change of the order of events can move this case, of about 1 schedule in 6,000, to another seed.
+#[test]
+#[should_panic(expected = "known issue: a newcomer catches up too slowly")]
+fn complete_a_change_of_members_on_time_with_a_newcomer_from_an_old_snapshot() {
+    if let Err(error) = run_schedule(4_043_000_180) {
+        assert_eq!(error.violation.property, Property::Recovery, "{error}");
+        panic!("known issue: a newcomer catches up too slowly: {error}");
     }
 }
 
