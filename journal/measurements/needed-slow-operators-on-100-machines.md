@@ -191,4 +191,4 @@ In the traced run of ef1f0b38, the hosts also took 1.0 and 1.4 cores from two of
    The difference to the two fast runs of ef1f0b38 arises there too: for requests due in second 4, one driver's median was 7.3 and 5.3 s with ec4ab544, against 2.7 and 1.9 s. From second 32 the builds were alike.
    Those four runs have no stage trace, so we do not know the cause.
 
-Cost: 59 core-hours on A, 151 on B and 221 on C, which includes about 23 for the simulator.
+Cost: 59 core-hours on A, 151 on B and 222 on C, which includes about 23 for the simulator.
